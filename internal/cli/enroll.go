@@ -38,13 +38,14 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 		Use: "create", Short: "Create a token for holdfast enroll", Args: cobra.NoArgs,
 		Example: "  holdfast enrollment create --for scanner-0001\n" +
 			"  holdfast enrollment create --key site-12 --attribute scanner --attribute site-12 --ttl 72h\n" +
+			"  holdfast enrollment create --key east-sites --routers --region east --attribute edge\n" +
 			"  holdfast enrollment create --oidc-provider staff",
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			if ttl < time.Millisecond {
 				return newUsageError("--ttl=%s, expected at least 1ms", ttl)
 			}
-			if key.Name == "" && (len(key.Attributes) > 0 || key.MaxUses > 0 || key.ClaimExisting) {
-				return newUsageError("--attribute, --max-uses and --claim-existing require --key")
+			if key.Name == "" && (len(key.Attributes) > 0 || key.MaxUses > 0 || key.ClaimExisting || key.ForRouters) {
+				return newUsageError("--attribute, --max-uses, --claim-existing and --routers require --key")
 			}
 			if err := manifest.CheckPunctuation("--attribute", strings.Join(key.Attributes, ",")); err != nil {
 				return asUsageError(err)
@@ -78,8 +79,12 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 	flags.StringVar(&key.Name, "key", "", "reusable enrollment key with this `NAME`")
 	flags.StringVar(&provider, "oidc-provider", "", "token for staff of the OIDC provider with this `NAME`")
 	flags.StringSliceVar(&key.Attributes, "attribute", nil, "`ATTRIBUTE` that the key grants (repeatable)")
-	flags.Uint32Var(&key.MaxUses, "max-uses", 0, "let the key enroll at most `N` identities (default no limit)")
+	flags.Uint32Var(&key.MaxUses, "max-uses", 0, "let the key enroll at most `N` identities or routers (default no limit)")
 	flags.BoolVar(&key.ClaimExisting, "claim-existing", false, "let the key enroll imported identities that have its attributes, instead of creating any")
+	flags.BoolVar(&key.ForRouters, "routers", false, "let the key create edge routers, for holdfast router init, instead of identities")
+	flags.StringVar(&key.Region, "region", "", "`REGION` of the routers that the key creates")
+	command.MarkFlagsRequiredTogether("routers", "region")
+	command.MarkFlagsMutuallyExclusive("routers", "claim-existing")
 	flags.DurationVar(&ttl, "ttl", 24*time.Hour, "time until the token expires")
 	flags.StringVar(&a.localDataDirectory, "data-dir", "", "with --for an admin: ask the running controller of this data `DIR`, with no identity")
 	targets := []string{"for", "for-router", "key", "oidc-provider"}
@@ -112,9 +117,7 @@ func (a *application) newEnrollCommand() *cobra.Command {
 				selectDeviceName(&enrollment, overwrite)
 			}
 			credentials, err := a.enroll(command.Context(), enrollment)
-			if errors.Is(err, apierror.InvalidArgument) && enrollment.Name == "" && strings.Contains(err.Error(), "name is empty") {
-				return newUsageError("this token is a reusable enrollment key, which requires --name NAME")
-			} else if err != nil {
+			if err != nil {
 				return err
 			}
 			if err := finishLogin(); err != nil {
@@ -166,5 +169,9 @@ func (a *application) enroll(ctx context.Context, enrollment apiclient.Enrollmen
 	if err := atomicfile.CheckWritable(enrollment.IdentityFile); err != nil {
 		return nil, asUsageError(err)
 	}
-	return apiclient.Enroll(ctx, enrollment, apiclient.Options{Controller: a.controller})
+	credentials, err := apiclient.Enroll(ctx, enrollment, apiclient.Options{Controller: a.controller})
+	if errors.Is(err, apierror.InvalidArgument) && enrollment.Name == "" && strings.Contains(err.Error(), "name is empty") {
+		return nil, newUsageError("this token is a reusable enrollment key, which requires --name NAME")
+	}
+	return credentials, err
 }

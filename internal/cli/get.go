@@ -81,7 +81,13 @@ func (a *application) newGetCommand() *cobra.Command {
 			if request.router != "" && kind.plural != "devices" {
 				return newUsageError("--router applies only to devices, not to %s", kind.plural)
 			}
+			if err := request.filter.prepare(kind.plural); err != nil {
+				return err
+			}
+			limit := request.Limit
+			request.Limit = request.filter.getRequestLimit(limit)
 			result, err := kind.list(ctx, api, request)
+			result = result.withLimit(limit)
 			if err != nil {
 				return err
 			}
@@ -94,7 +100,7 @@ func (a *application) newGetCommand() *cobra.Command {
 				return cmp.Or[error](a.printListing(result, kind.header), apierror.New(apierror.Unavailable,
 					"the list is incomplete, because these controllers may own more circuits: %s", strings.Join(result.MissingOwners, ", ")))
 			}
-			if request.Name != "" && request.router == "" && len(result.Items) == 0 {
+			if request.Name != "" && request.router == "" && request.filter.isEmpty() && len(result.Items) == 0 {
 				return apierror.New(apierror.NotFound, "%s %.256q does not exist", kind.singular, request.Name).WithIndex(result.Index)
 			}
 			return a.printListing(result, kind.header)
@@ -103,5 +109,6 @@ func (a *application) newGetCommand() *cobra.Command {
 	addLinearizableFlag(command, &request.Linearizable)
 	command.Flags().Uint32Var(&request.Limit, "limit", 0, "list at most `N` items (default all)")
 	command.Flags().StringVar(&request.router, "router", "", "list only the devices that are, or last were, at the router with this `NAME`")
+	request.filter.addFlags(command)
 	return command
 }

@@ -21,6 +21,7 @@ type listRequest struct {
 	*apiv1.ListRuntimeRequest
 	// router applies to devices only.
 	router string
+	filter nodeFilter
 }
 
 type listFunc func(context.Context, *apiclient.Client, listRequest) (listing, error)
@@ -56,13 +57,13 @@ var kinds = []kind{
 		func(settings *apiv1.HostSettings) []any {
 			return []any{settings.Name, settings.Cost, output.FormatEnum(settings.Precedence), settings.Disabled, max(settings.GetWeight(), 1)}
 		}),
-	newStoredKind("enrollment-key", "enrollment-keys", apiv1.Kind_KIND_ENROLLMENT_KEY, "NAME ATTRIBUTES USES MAX_USES EXPIRES", (*apiv1.Object).GetEnrollmentKey,
+	newStoredKind("enrollment-key", "enrollment-keys", apiv1.Kind_KIND_ENROLLMENT_KEY, "NAME ATTRIBUTES USES MAX_USES EXPIRES ROUTER_REGION", (*apiv1.Object).GetEnrollmentKey,
 		func(key *apiv1.EnrollmentKey) []any {
 			maxUses := "unlimited"
 			if key.MaxUses != 0 {
 				maxUses = strconv.FormatUint(uint64(key.MaxUses), 10)
 			}
-			return []any{key.Name, key.Attributes, key.UseCount, maxUses, formatTime(key.ExpiryMs)}
+			return []any{key.Name, key.Attributes, key.UseCount, maxUses, formatTime(key.ExpiryMs), key.Region}
 		}),
 	newStoredKind("enrollment-token", "enrollment-tokens", apiv1.Kind_KIND_ENROLLMENT_TOKEN, "NAME KIND TARGET USED CREATOR_ID EXPIRES", (*apiv1.Object).GetEnrollmentToken,
 		func(token *apiv1.EnrollmentToken) []any {
@@ -111,7 +112,8 @@ func newStoredKind[Item proto.Message](singular, plural string, stored apiv1.Kin
 
 func listRouters(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
 	response, err := api.ListRouters(ctx, request.ListRuntimeRequest)
-	result := newListing(response.GetIndex(), response.GetRouters(), func(status *apiv1.RouterStatus) []any {
+	routers := request.filter.selectRouters(response.GetRouters())
+	result := newListing(response.GetIndex(), routers, func(status *apiv1.RouterStatus) []any {
 		router := status.Router
 		return []any{
 			router.GetName(), router.GetRegion(), router.GetTransit(), status.Online, router.GetDraining(), status.Address, status.DeviceCount, status.CircuitCount, status.Version,
@@ -119,7 +121,7 @@ func listRouters(ctx context.Context, api *apiclient.Client, request listRequest
 		}
 	})
 	// Configuration and presence form one flat item, so that every kind has a top-level name.
-	for index, status := range response.GetRouters() {
+	for index, status := range routers {
 		presence := proto.CloneOf(status)
 		presence.Router = nil
 		result.Items[index] = output.Object{status.Router, presence}
@@ -147,7 +149,10 @@ func (d deviceItem) MarshalJSON() ([]byte, error) {
 
 func listDevices(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
 	response, err := api.ListDevices(ctx, &apiv1.ListDevicesRequest{Name: request.Name, Router: request.router, Linearizable: request.Linearizable, Limit: request.Limit})
-	devices := response.GetDevices()
+	if err != nil {
+		return listing{}, err
+	}
+	devices, err := request.filter.selectDevices(ctx, api, request.Name, response)
 	result := newListing(response.GetIndex(), devices, func(device *apiv1.DeviceStatus) []any {
 		return []any{device.Name, device.Online, device.Routers, device.SourceAddress, device.Version, cmp.Or(formatTime(device.LastSeenMs), "never")}
 	})

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router/metrics"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
+
+// defaultRouterPort completes --address auto.
+const defaultRouterPort = "7444"
 
 func (a *application) newRouterCommand() *cobra.Command {
 	return newParentCommand("router", "Enroll, run and drain routers",
@@ -48,7 +52,7 @@ func (a *application) runRouter(ctx context.Context, path string) (err error) {
 	prepareServerProcess()
 	running, err := router.Start(router.Options{
 		Credentials: credentials, CredentialsFile: config.CredentialsFile, DataDirectory: config.DataDirectory,
-		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress,
+		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress, HasAutomaticAddress: config.HasAutomaticAddress(),
 		Logger: a.newQueuedLogger(), Observer: registry.CountEvent, DisableTicketCache: config.IsTicketCacheOff(),
 	})
 	if err != nil {
@@ -64,26 +68,21 @@ func (a *application) runRouter(ctx context.Context, path string) (err error) {
 
 func (a *application) newRouterInitCommand() *cobra.Command {
 	var (
-		token, directory string
-		config           = nodeconfig.Router{Node: nodeconfig.Node{CredentialsFile: "credentials.pem", DataDirectory: "data"}}
+		token, name, directory string
+		config                 = nodeconfig.Router{Node: nodeconfig.Node{CredentialsFile: "credentials.pem", DataDirectory: "data"}}
 	)
 	command := &cobra.Command{
-		Use: "init --token TOKEN --out DIR --address HOST:PORT", Short: "Enroll a router and write its config file", Args: cobra.NoArgs,
+		Use: "init --token TOKEN [--name NAME] --out DIR --address HOST:PORT|auto[:PORT]", Short: "Enroll a router and write its config file", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := checkAddress("address", config.AdvertiseAddress); err != nil {
+			if err := setRouterAddresses(&config); err != nil {
 				return err
-			}
-			if host, port, _ := net.SplitHostPort(config.AdvertiseAddress); net.ParseIP(host).IsLoopback() {
-				config.ListenAddress = config.AdvertiseAddress
-			} else {
-				config.ListenAddress = ":" + port
 			}
 			configFile, credentialsFile := filepath.Join(directory, "router.yaml"), filepath.Join(directory, config.CredentialsFile)
 			token, err := a.readToken(token)
 			if err != nil {
 				return err
 			}
-			enrollment := apiclient.Enrollment{Token: token, IdentityFile: credentialsFile, RequireRouter: true}
+			enrollment := apiclient.Enrollment{Token: token, Name: name, IdentityFile: credentialsFile, RequireRouter: true}
 			if enrollment.WouldLoseKey() {
 				return newUsageError("%s already exists and will not be overwritten", credentialsFile)
 			}
@@ -110,9 +109,27 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 	}
 	addTokenFlag(command, &token)
 	addRequiredString(command, &directory, "out", "`DIR` for the config file, credentials and data")
-	addRequiredString(command, &config.AdvertiseAddress, "address", "`HOST:PORT` at which devices and other routers reach this router")
+	addRequiredString(command, &config.AdvertiseAddress, "address", "`HOST:PORT` at which devices and other routers reach this router, or auto[:PORT] for the local address that reaches the controllers")
+	command.Flags().StringVar(&name, "name", "", "the router's `NAME`, if the token is a reusable key")
 	command.Flags().StringVar(&config.MetricsAddress, "metrics-listen", "", "`HOST:PORT` for metrics (default none)")
 	return command
+}
+
+// setRouterAddresses derives both addresses of config from the value of --address, which is in AdvertiseAddress.
+func setRouterAddresses(config *nodeconfig.Router) error {
+	address := config.AdvertiseAddress
+	if config.HasAutomaticAddress() {
+		address = net.JoinHostPort(nodeconfig.AutomaticAddress, defaultRouterPort)
+	}
+	switch host, port, _ := net.SplitHostPort(address); {
+	case strings.EqualFold(host, nodeconfig.AutomaticAddress):
+		config.ListenAddress, config.AdvertiseAddress = ":"+port, nodeconfig.AutomaticAddress
+	case net.ParseIP(host).IsLoopback():
+		config.ListenAddress = address
+	default:
+		config.ListenAddress = ":" + port
+	}
+	return checkAddress("address", address)
 }
 
 func (a *application) newDrainingCommand(name, summary string, draining bool) *cobra.Command {

@@ -90,6 +90,14 @@ func (n Node) Level() slog.Level {
 	return level
 }
 
+// AutomaticAddress, as a router's AdvertiseAddress, stands for the local address of its connections to the controllers, with the port of ListenAddress.
+const AutomaticAddress = "auto"
+
+// HasAutomaticAddress reports whether AdvertiseAddress is AutomaticAddress.
+func (r Router) HasAutomaticAddress() bool {
+	return strings.EqualFold(r.AdvertiseAddress, AutomaticAddress)
+}
+
 // LoadController reads a controller's file. An error has the code
 // INVALID_ARGUMENT and names the file and line.
 func LoadController(path string) (Controller, error) {
@@ -99,6 +107,7 @@ func LoadController(path string) (Controller, error) {
 		return Controller{}, err
 	}
 	file.checkNode(&config.Node)
+	file.checkAdvertisedAddress(config.Node)
 	file.requireField("data_dir", config.DataDirectory)
 	file.resolvePath("audit_file", &config.AuditFile)
 	if _, err := config.ParseAccessLogSize(); err != nil {
@@ -115,6 +124,9 @@ func LoadRouter(path string) (Router, error) {
 		return Router{}, err
 	}
 	file.checkNode(&config.Node)
+	if !config.HasAutomaticAddress() {
+		file.checkAdvertisedAddress(config.Node)
+	}
 	if config.TicketCache != "" && !strings.EqualFold(config.TicketCache, "on") && !config.IsTicketCacheOff() {
 		file.reportField("ticket_cache", "%q is not supported, expected on or off", config.TicketCache)
 	}
@@ -132,6 +144,15 @@ func (f *sourceFile) checkNode(node *Node) {
 	f.requireField("credentials", node.CredentialsFile)
 	f.requireField("listen", node.ListenAddress)
 	f.checkAddress("listen", node.ListenAddress)
+	f.checkAddress("metrics_listen", node.MetricsAddress)
+	if node.LogLevel != "" && new(slog.Level).UnmarshalText([]byte(node.LogLevel)) != nil {
+		f.reportField("log_level", "%q is not debug, info, warn or error", node.LogLevel)
+	}
+	f.resolvePath("credentials", &node.CredentialsFile)
+	f.resolvePath("data_dir", &node.DataDirectory)
+}
+
+func (f *sourceFile) checkAdvertisedAddress(node Node) {
 	f.checkAddress("advertise", node.AdvertiseAddress)
 	field, advertised := "advertise", node.AdvertiseAddress
 	if advertised == "" {
@@ -140,12 +161,6 @@ func (f *sourceFile) checkNode(node *Node) {
 	if host, port, _ := net.SplitHostPort(advertised); host == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
 		f.reportField(field, "%q is not an address that others can connect to: set advertise to HOST:PORT", advertised)
 	}
-	f.checkAddress("metrics_listen", node.MetricsAddress)
-	if node.LogLevel != "" && new(slog.Level).UnmarshalText([]byte(node.LogLevel)) != nil {
-		f.reportField("log_level", "%q is not debug, info, warn or error", node.LogLevel)
-	}
-	f.resolvePath("credentials", &node.CredentialsFile)
-	f.resolvePath("data_dir", &node.DataDirectory)
 }
 
 func (f *sourceFile) checkAddress(field, address string) {

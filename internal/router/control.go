@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -90,7 +91,7 @@ func (r *Router) serveControl(ctx context.Context, network transport.Dialer, add
 	}
 	presented := presentedCertificate{leaf: credentials.Chain[0], savedRootID: r.saver.ReadSavedRootID()}
 	session, conn, err := addPeer(r, secured, pki.RoleController, controlLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*controllers.Session, error) {
-		r.node.Pool.SavedRootID = presented.savedRootID
+		r.node.Pool.SavedRootID, r.node.Address = presented.savedRootID, r.selectAddress(secured.LocalAddr())
 		return addSession(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
 	})
 	if err != nil {
@@ -112,6 +113,18 @@ func (r *Router) serveControl(ctx context.Context, network transport.Dialer, add
 		delete(r.presented, session)
 	})
 	return hasAnswered, err
+}
+
+// selectAddress returns the address to advertise on a control connection from local. A new lease ends the old connections, so an automatic address follows it.
+func (r *Router) selectAddress(local net.Addr) string {
+	if !r.hasAutomaticAddress {
+		return r.address
+	}
+	host, port, _ := net.SplitHostPort(r.listener.Addr().String())
+	if net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(local.String())
+	}
+	return net.JoinHostPort(host, port)
 }
 
 // closeLinksIfDuplicate leaves the neighbors to the other process that runs with the same key.

@@ -37,6 +37,8 @@ type Options struct {
 	ListenAddress   string
 	// AdvertiseAddress defaults to the listener's address.
 	AdvertiseAddress string
+	// HasAutomaticAddress replaces AdvertiseAddress, for each control connection, with that connection's local address and the listener's port.
+	HasAutomaticAddress bool
 	// DataDirectory, if set, keeps the router's state across restarts.
 	DataDirectory string
 	// DisableTicketCache makes every open wait for a controller. It saves the cache's memory and
@@ -102,7 +104,8 @@ type Router struct {
 	// presented describes the certificate of each control connection.
 	presented map[*controllers.Session]presentedCertificate
 	// nextReplacementAt is the earliest time at which the next of them may be replaced.
-	nextReplacementAt clock.Instant
+	nextReplacementAt   clock.Instant
+	hasAutomaticAddress bool
 }
 
 // Start listens and connects in the background. It needs no controller to be up.
@@ -124,7 +127,7 @@ func Start(options Options) (*Router, error) {
 		return nil, err
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
-	r.address = cmp.Or(options.AdvertiseAddress, r.listener.Addr().String())
+	r.address, r.hasAutomaticAddress = cmp.Or(options.AdvertiseAddress, r.listener.Addr().String()), options.HasAutomaticAddress
 	r.saver = pki.NewSaver(options.CredentialsFile, credentials, r.logger)
 	r.credentials.Store(credentials)
 	r.peers.SetRoots(credentials.Roots)

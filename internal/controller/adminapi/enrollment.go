@@ -214,7 +214,10 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 		return nil, replaceIndex(err, 0)
 	}
 	if request.RequireRouter && result.Enrolled.Kind != apiv1.Kind_KIND_ROUTER {
-		return nil, apierror.New(apierror.InvalidArgument, "the token is for identity %q, expected a router: create one with --for-router", result.Enrolled.Name)
+		return nil, apierror.New(apierror.InvalidArgument, "the token is for identity %q, expected a router: create one with --for-router, or with --key and --routers", result.Enrolled.Name)
+	}
+	if key := current.snapshot.EnrollmentKey(update.GetEnroll().GetSecretHash()); key.GetForRouters() && !request.RequireRouter {
+		return nil, apierror.New(apierror.InvalidArgument, "enrollment key %q is for routers: use it with `holdfast router init --token TOKEN --name NAME --out DIR --address auto`", key.Name)
 	}
 	if name := result.GetEnrolled().GetName(); request.IdToken == "" && request.Name != "" && request.Name != name {
 		return nil, apierror.New(apierror.InvalidArgument, "the token is for %q and cannot enroll name=%.256q: omit the name", name, request.Name)

@@ -2,6 +2,7 @@ package diagnosis
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -29,6 +30,11 @@ var healthStates = map[apiv1.RouterHealth]string{
 	apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE:      "offline",
 	apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED:     "cut off",
 	apiv1.RouterHealth_ROUTER_HEALTH_NOT_ENROLLED: "not enrolled",
+}
+
+// ListRouterStates returns the values of RouterStatus.State.
+func ListRouterStates() []string {
+	return append(slices.Sorted(maps.Values(healthStates)), silentState, IncompatibleState)
 }
 
 // Topology is the health of every router.

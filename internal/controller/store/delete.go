@@ -88,7 +88,7 @@ func (s *Snapshot) isPrunable(kind apiv1.Kind, id uint32, scope pruneScope) bool
 	case apiv1.Kind_KIND_POLICY:
 		return scope.routerPolicies || s.policies.rows.Get(id).Action != apiv1.Action_ACTION_USE_ROUTER
 	case apiv1.Kind_KIND_ROUTER:
-		return scope.routers
+		return scope.routers && !s.routers.rows.Get(id).SelfEnrolled
 	}
 	return true
 }

@@ -66,7 +66,9 @@ func (s *Snapshot) listDistinctDialers(rules []uint32) iter.Seq[policy.Entity] {
 			attributeSets = append(slices.AppendSeq(attributeSets, slices.Chunk(selector.AnyOf, 1)), selector.AllOf)
 		}
 		for key := range s.keys.inNameOrder() {
-			attributeSets = append(attributeSets, key.Attributes)
+			if !key.ForRouters {
+				attributeSets = append(attributeSets, key.Attributes)
+			}
 		}
 		seenSets := map[uint32]bool{}
 		for id := range s.identities.allIDs() {

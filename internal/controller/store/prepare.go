@@ -74,7 +74,8 @@ func (e *edit) prepareAndDelete() error {
 // preparePuts runs between the deletes and the puts. A second run changes no outcome.
 func (e *edit) preparePuts() error {
 	for _, object := range e.transaction.Puts {
-		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object), e.preparePlacement(object.GetClusterSettings()))
+		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object),
+			e.checkRouterKeySupported(object.GetEnrollmentKey()), e.preparePlacement(object.GetClusterSettings()))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
 			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity), e.checkStaffOrigin(object))

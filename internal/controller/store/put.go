@@ -178,6 +178,9 @@ func (e *edit) setIdentityKey(identity *apiv1.Identity, publicKey []byte) {
 
 func (e *edit) mergeRouter(router *apiv1.Router) error {
 	stored := e.routers.rows.Get(router.Id)
+	if err := mergeRouterOrigin(router, stored); err != nil {
+		return err
+	}
 	router.Attributes = sortUnique(router.Attributes)
 	router.Draining = trueOrNil(router.GetDraining() || router.Draining == nil && stored.GetDraining())
 	router.PublicKey = keepIfEmpty(router.PublicKey, stored.GetPublicKey())

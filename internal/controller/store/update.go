@@ -102,15 +102,16 @@ func (e *edit) redeemKey(key *apiv1.EnrollmentKey, request *apiv1.Enroll) (err e
 	if err := ValidateName("name", request.Name); err != nil {
 		return err
 	}
+	if key.ForRouters {
+		return e.redeemRouterKey(key, request)
+	}
 	identity := e.identities.findMessage(e.identities.findID(request.Name))
 	isInScope := identity != nil && !identity.GetAdmin() && identity.Role == nil && identity.Staff == nil && policy.ContainsAll(identity.Attributes, key.Attributes)
-	switch creatorError := e.checkKeyCreator(key); {
+	switch keyError := e.checkKeyUsable(key); {
 	case isInScope && slices.Equal(identity.PublicKey, request.PublicKey):
 		return e.enrollIdentity(identity, request.PublicKey)
-	case creatorError != nil:
-		return creatorError
-	case key.MaxUses != 0 && key.UseCount >= key.MaxUses:
-		return apierror.New(apierror.Unauthenticated, "enrollment key %q reached max_uses=%d", key.Name, key.MaxUses)
+	case keyError != nil:
+		return keyError
 	case key.ClaimExisting && (!isInScope || len(identity.PublicKey) > 0):
 		return apierror.New(apierror.PermissionDenied, "enrollment key %q cannot claim identity %q: it must exist, have all of the key's attributes, have no key or role, and be neither admin nor staff",
 			key.Name, request.Name)
@@ -126,6 +127,13 @@ func (e *edit) redeemKey(key *apiv1.EnrollmentKey, request *apiv1.Enroll) (err e
 		return err
 	}
 	return e.enrollIdentity(identity, request.PublicKey)
+}
+
+func (e *edit) checkKeyUsable(key *apiv1.EnrollmentKey) error {
+	if err := e.checkKeyCreator(key); err != nil || key.MaxUses == 0 || key.UseCount < key.MaxUses {
+		return err
+	}
+	return apierror.New(apierror.Unauthenticated, "enrollment key %q reached max_uses=%d", key.Name, key.MaxUses)
 }
 
 func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {

@@ -127,7 +127,7 @@ func validateBody(body Body) error {
 			requireCondition(body.TargetKind == apiv1.Kind_KIND_IDENTITY || body.TargetKind == apiv1.Kind_KIND_ROUTER, "target_kind must be identity or router"))
 	case *apiv1.EnrollmentKey:
 		return cmp.Or(ValidateName("name", body.Name), validateKey("secret_hash", body.SecretHash), validateAttributes(body.Attributes),
-			requireCondition(body.ExpiryMs > 0, "expiry_ms is required"))
+			requireCondition(body.ExpiryMs > 0, "expiry_ms is required"), validateRouterKey(body))
 	case *apiv1.OidcProvider:
 		return validateProvider(body)
 	}

@@ -153,7 +153,7 @@ type EnrollRequest struct {
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// X25519. Used if the token is for a router.
 	ExchangeKey []byte `protobuf:"bytes,3,opt,name=exchange_key,json=exchangeKey,proto3" json:"exchange_key,omitempty"`
-	// The new identity's name, if the secret belongs to an EnrollmentKey. With
+	// The name of the new identity or router, if the secret belongs to an EnrollmentKey. With
 	// id_token, an optional name for this one of the person's devices.
 	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// An OIDC ID token, for a staff identity, in place of secret.
@@ -162,7 +162,7 @@ type EnrollRequest struct {
 	KeepEnrolledKey bool `protobuf:"varint,6,opt,name=keep_enrolled_key,json=keepEnrolledKey,proto3" json:"keep_enrolled_key,omitempty"`
 	// With id_token: the provider that the enrollment token names. If empty, the first that accepts id_token.
 	OidcProvider string `protobuf:"bytes,7,opt,name=oidc_provider,json=oidcProvider,proto3" json:"oidc_provider,omitempty"`
-	// INVALID_ARGUMENT, and the token stays unused, unless it is for a router.
+	// INVALID_ARGUMENT, and the token stays unused, unless it is for a router. A key for routers requires it.
 	RequireRouter bool `protobuf:"varint,8,opt,name=require_router,json=requireRouter,proto3" json:"require_router,omitempty"`
 	// With keep_enrolled_key: the one identity whose key may still be replaced.
 	ReplacedName  string `protobuf:"bytes,9,opt,name=replaced_name,json=replacedName,proto3" json:"replaced_name,omitempty"`

@@ -1275,7 +1275,9 @@ type Router struct {
 	PublicKey   []byte `protobuf:"bytes,8,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	ExchangeKey []byte `protobuf:"bytes,9,opt,name=exchange_key,json=exchangeKey,proto3" json:"exchange_key,omitempty"`
 	// Output only, in the order of uplinks.
-	UplinkIds     []uint32 `protobuf:"varint,10,rep,packed,name=uplink_ids,json=uplinkIds,proto3" json:"uplink_ids,omitempty"`
+	UplinkIds []uint32 `protobuf:"varint,10,rep,packed,name=uplink_ids,json=uplinkIds,proto3" json:"uplink_ids,omitempty"`
+	// Output only: an enrollment key created the router, so prune keeps it.
+	SelfEnrolled  bool `protobuf:"varint,145,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1380,13 @@ func (x *Router) GetUplinkIds() []uint32 {
 		return x.UplinkIds
 	}
 	return nil
+}
+
+func (x *Router) GetSelfEnrolled() bool {
+	if x != nil {
+		return x.SelfEnrolled
+	}
+	return false
 }
 
 // Terminator is a server or a subnet that a router connects to itself.
@@ -2168,14 +2177,14 @@ func (x *EnrollmentToken) GetTargetKey() []byte {
 	return nil
 }
 
-// EnrollmentKey enrolls any number of identities until it expires.
+// EnrollmentKey enrolls any number of identities, or of edge routers, until it expires.
 type EnrollmentKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// SHA-256 of the secret.
 	SecretHash []byte `protobuf:"bytes,3,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	// Given to each identity that the key creates.
+	// Given to each identity or router that the key creates.
 	Attributes []string `protobuf:"bytes,4,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	ExpiryMs   int64    `protobuf:"varint,5,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	// 0 means no limit.
@@ -2186,7 +2195,10 @@ type EnrollmentKey struct {
 	// Output only.
 	UseCount uint32 `protobuf:"varint,8,opt,name=use_count,json=useCount,proto3" json:"use_count,omitempty"`
 	// Output only: the key works only while creator is an admin.
-	Creator       *Actor `protobuf:"bytes,9,opt,name=creator,proto3" json:"creator,omitempty"`
+	Creator *Actor `protobuf:"bytes,9,opt,name=creator,proto3" json:"creator,omitempty"`
+	// If true the key creates edge routers in region, which is then required, and no identities.
+	ForRouters    bool   `protobuf:"varint,145,opt,name=for_routers,json=forRouters,proto3" json:"for_routers,omitempty"`
+	Region        string `protobuf:"bytes,146,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2282,6 +2294,20 @@ func (x *EnrollmentKey) GetCreator() *Actor {
 		return x.Creator
 	}
 	return nil
+}
+
+func (x *EnrollmentKey) GetForRouters() bool {
+	if x != nil {
+		return x.ForRouters
+	}
+	return false
+}
+
+func (x *EnrollmentKey) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 type OidcProvider struct {
@@ -3236,7 +3262,7 @@ type Enroll struct {
 	PublicKey  []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// For a router.
 	ExchangeKey []byte `protobuf:"bytes,3,opt,name=exchange_key,json=exchangeKey,proto3" json:"exchange_key,omitempty"`
-	// The identity's name, for an EnrollmentKey.
+	// The name of the identity or router, for an EnrollmentKey.
 	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3999,7 +4025,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"identities\x18\x04 \x01(\v2\x15.holdfast.v1.SelectorR\n" +
 	"identities\x121\n" +
 	"\bservices\x18\x05 \x01(\v2\x15.holdfast.v1.SelectorR\bservices\x12/\n" +
-	"\arouters\x18\x06 \x01(\v2\x15.holdfast.v1.SelectorR\arouters\"\xa7\x02\n" +
+	"\arouters\x18\x06 \x01(\v2\x15.holdfast.v1.SelectorR\arouters\"\xcd\x02\n" +
 	"\x06Router\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -4015,7 +4041,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\fexchange_key\x18\t \x01(\fR\vexchangeKey\x12\x1d\n" +
 	"\n" +
 	"uplink_ids\x18\n" +
-	" \x03(\rR\tuplinkIdsB\v\n" +
+	" \x03(\rR\tuplinkIds\x12$\n" +
+	"\rself_enrolled\x18\x91\x01 \x01(\bR\fselfEnrolledB\v\n" +
 	"\t_draining\"\x89\x03\n" +
 	"\n" +
 	"Terminator\x12\x0e\n" +
@@ -4105,7 +4132,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\acreator\x18\t \x01(\v2\x12.holdfast.v1.ActorR\acreator\x12\x1d\n" +
 	"\n" +
 	"target_key\x18\n" +
-	" \x01(\fR\ttargetKey\"\x9e\x02\n" +
+	" \x01(\fR\ttargetKey\"\xd9\x02\n" +
 	"\rEnrollmentKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -4118,7 +4145,10 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\bmax_uses\x18\x06 \x01(\rR\amaxUses\x12%\n" +
 	"\x0eclaim_existing\x18\a \x01(\bR\rclaimExisting\x12\x1b\n" +
 	"\tuse_count\x18\b \x01(\rR\buseCount\x12,\n" +
-	"\acreator\x18\t \x01(\v2\x12.holdfast.v1.ActorR\acreator\"\xea\x02\n" +
+	"\acreator\x18\t \x01(\v2\x12.holdfast.v1.ActorR\acreator\x12 \n" +
+	"\vfor_routers\x18\x91\x01 \x01(\bR\n" +
+	"forRouters\x12\x17\n" +
+	"\x06region\x18\x92\x01 \x01(\tR\x06region\"\xea\x02\n" +
 	"\fOidcProvider\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -396,6 +396,7 @@ func (m *Router) CloneVT() *Router {
 	r.Name = m.Name
 	r.Region = m.Region
 	r.Transit = m.Transit
+	r.SelfEnrolled = m.SelfEnrolled
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -686,6 +687,8 @@ func (m *EnrollmentKey) CloneVT() *EnrollmentKey {
 	r.ClaimExisting = m.ClaimExisting
 	r.UseCount = m.UseCount
 	r.Creator = m.Creator.CloneVT()
+	r.ForRouters = m.ForRouters
+	r.Region = m.Region
 	if rhs := m.SecretHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2019,6 +2022,9 @@ func (this *Router) EqualVT(that *Router) bool {
 			return false
 		}
 	}
+	if this.SelfEnrolled != that.SelfEnrolled {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2396,6 +2402,12 @@ func (this *EnrollmentKey) EqualVT(that *EnrollmentKey) bool {
 		return false
 	}
 	if !this.Creator.EqualVT(that.Creator) {
+		return false
+	}
+	if this.ForRouters != that.ForRouters {
+		return false
+	}
+	if this.Region != that.Region {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4372,6 +4384,18 @@ func (m *Router) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SelfEnrolled {
+		i--
+		if m.SelfEnrolled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.UplinkIds) > 0 {
 		var pksize2 int
 		for _, num := range m.UplinkIds {
@@ -5136,6 +5160,27 @@ func (m *EnrollmentKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Region) > 0 {
+		i -= len(m.Region)
+		copy(dAtA[i:], m.Region)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Region)))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x92
+	}
+	if m.ForRouters {
+		i--
+		if m.ForRouters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Creator != nil {
 		size, err := m.Creator.MarshalToSizedBufferVT(dAtA[:i])
@@ -7241,6 +7286,9 @@ func (m *Router) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.SelfEnrolled {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7578,6 +7626,13 @@ func (m *EnrollmentKey) SizeVT() (n int) {
 	if m.Creator != nil {
 		l = m.Creator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForRouters {
+		n += 3
+	}
+	l = len(m.Region)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10972,6 +11027,26 @@ func (m *Router) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UplinkIds", wireType)
 			}
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SelfEnrolled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SelfEnrolled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13280,6 +13355,58 @@ func (m *EnrollmentKey) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.Creator.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForRouters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForRouters = bool(v != 0)
+		case 146:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Region = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func newRouterKey() *apiv1.EnrollmentKey {
+	return &apiv1.EnrollmentKey{Name: "sites", SecretHash: deriveKey("sites"), ExpiryMs: testExpiryMs, ForRouters: true, Region: "west", Attributes: []string{"site"}}
+}
+
+func TestKeyCreatesOnlyNewEdgeRouters(t *testing.T) {
+	f := newWarehouse(t)
+	f.apply(Put(newRouterKey()))
+	f.expectRefusal(newEnrollment("sites", "edge", "a", 1), apierror.Conflict, "already exists")
+	for range 2 {
+		result := f.apply(newEnrollment("sites", "site-1", "a", 1))
+		router := f.RouterByName("site-1")
+		if result.EnrolledId != router.Id || router.Region != "west" || router.Transit || !slices.Equal(router.Attributes, []string{"site"}) {
+			t.Errorf("result = %v, router = %v", result, router)
+		}
+	}
+	if _, exists := f.IdentityByName("site-1"); exists || f.EnrollmentKey(deriveKey("sites")).UseCount != 1 {
+		t.Errorf("identity exists = %t, key = %v, expected no identity and one use", exists, f.EnrollmentKey(deriveKey("sites")))
+	}
+	f.expectRefusal(newEnrollment("sites", "site-1", "b", 1), apierror.Conflict, "already exists")
+
+	f.apply(Put(&apiv1.Router{Name: "site-1", Region: "west"}))
+	f.apply(&apiv1.Transaction{Prune: true, Puts: Put(&apiv1.Router{Name: "other"}).Puts})
+	if f.RouterByName("site-1") == nil || f.RouterByName("edge") != nil {
+		t.Errorf("site-1 = %v, edge = %v, expected that prune keeps only the first", f.RouterByName("site-1"), f.RouterByName("edge"))
+	}
+	f.expectRefusal(Put(&apiv1.Router{Name: "site-1", Transit: true}), apierror.Conflict, "requires its public_key")
+	f.apply(Put(&apiv1.Router{Name: "site-1", Transit: true, PublicKey: deriveKey("a"), ExchangeKey: deriveKey("exchange")}))
+	f.expectRefusal(newEnrollment("sites", "site-1", "a", 1), apierror.Conflict, "already exists")
+}
+
+func TestInvalidRouterKeyIsRefused(t *testing.T) {
+	for message, edit := range map[string]func(*apiv1.EnrollmentKey){
+		"region is empty":      func(key *apiv1.EnrollmentKey) { key.Region = "" },
+		"requires for_routers": func(key *apiv1.EnrollmentKey) { key.ForRouters = false },
+		"claim_existing":       func(key *apiv1.EnrollmentKey) { key.ClaimExisting = true },
+	} {
+		key := newRouterKey()
+		edit(key)
+		newWarehouse(t).expectRefusal(Put(key), apierror.InvalidArgument, message)
+	}
+}

@@ -1,0 +1,20 @@
+# Routers enroll as a fleet
+
+**Problem.** Each of 20,000 sites needed a manifest entry, a token of its own and a fixed address.
+
+**Keys.** An `EnrollmentKey` with `for_routers` creates edge routers. A new kind of object would have repeated the expiry, the count of uses and the creator's authority.
+Controllers of v0.4.1 would ignore the field and create identities, so such a key needs store revision 3.
+
+"A key never makes a transit router" has an indirect case: the holder takes the name of a planned transit router, and the admin's next `apply` promotes it and keeps its public key.
+So that put must state the key, as the promotion of a self-enrolled identity to admin must.
+
+**The address.**
+
+| Option | Why not |
+|---|---|
+| Find it once, in `router init` | The next DHCP lease outdates the file |
+| The source address that the controller sees | Behind a site's NAT that is the public address, and the devices that need it are inside |
+| The first address of any interface | Picks a container bridge or a VPN as readily as the LAN |
+| **The local address of each control connection** | Chosen. It needs no polling, because a new lease ends those connections. It is wrong on a router whose devices use another interface. |
+
+**Filters** of `get` run in the command. In the controllers they would cost less, but one that is not yet upgraded would ignore them and list everything, exactly while an upgrade is being followed.
