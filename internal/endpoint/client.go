@@ -70,6 +70,7 @@ func (e *Endpoint) SetToken(token string) {
 	}
 	e.token = token
 	e.targets = nil
+	e.renewals.removeExpired(e.trust.ClusterTime())
 }
 
 // Dial returns a stream that sends nothing before Attach. The error is
@@ -115,7 +116,7 @@ func (e *Endpoint) prepareTarget(listener *wirev1.ListenerStatement, grant []byt
 	if chosen.session != nil && bytes.Equal(grant, chosen.grant) && chosen.streamCount < math.MaxUint32 {
 		return chosen, nil
 	}
-	session, err := secure.NewClientSession(e.config.Credentials(), e.token, grant, listener.HandshakeKey)
+	session, err := e.startSession(chosen.handshakeKey, grant)
 	if err != nil {
 		return nil, err
 	}
@@ -153,8 +154,10 @@ func (c *clientEnd) handleData(now clock.Instant, route stream.Route, flags prot
 	var isAuthentic bool
 	if c.prepareKey() {
 		isAuthentic = c.key.Open(workspace, secure.FromHost, envelope)
-	} else {
-		isAuthentic = envelope.Form == secure.FormReply && c.session.OpenReply(workspace, c.id.Number, envelope) && c.prepareKey()
+	} else if envelope.Form == secure.FormReply {
+		promised, isComplete := c.session.OpenReply(workspace, c.id.Number, envelope)
+		c.target.endpoint.saveRenewalSecret(c.target.handshakeKey, promised)
+		isAuthentic = isComplete && c.prepareKey()
 	}
 	var incoming stream.Segment
 	if isAuthentic && incoming.Parse(envelope.Counter, workspace.Buffer) == nil {

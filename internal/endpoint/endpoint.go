@@ -62,9 +62,11 @@ type Endpoint struct {
 	// token is the session token for new handshakes, and targets holds those made with it.
 	token   string
 	targets map[ids.Binding]*target
+	// renewals outlasts tokens.
+	renewals dialedRenewals
 
 	listeners ordered.Map[ids.Binding, *Listener]
-	// accounts holds each identity that has a stream or a session at a listener.
+	// accounts holds each identity that has a stream, a session or a renewal secret at a listener.
 	accounts ordered.Map[ids.Identity, *account]
 	// usage is the sum over accounts.
 	usage usage
@@ -106,6 +108,7 @@ func (e *Endpoint) requestKeyRefresh(now clock.Instant) {
 type usage struct {
 	streamCount  int32
 	sessionCount int32
+	renewalCount int32
 }
 
 // account is one calling identity's share of an Endpoint.
@@ -125,6 +128,7 @@ func (e *Endpoint) charge(identity ids.Identity, change usage) *account {
 	for _, total := range [...]*usage{&payer.usage, &e.usage} {
 		total.streamCount += change.streamCount
 		total.sessionCount += change.sessionCount
+		total.renewalCount += change.renewalCount
 	}
 	if payer.usage == (usage{}) {
 		e.accounts.Delete(identity)

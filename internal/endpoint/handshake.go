@@ -11,6 +11,11 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
+// helloOpener is a secure.ListenerKey or a secure.RenewalSecret. It is safe for concurrent use.
+type helloOpener interface {
+	OpenHello(session secure.SessionID, message []byte) (*secure.Hello, error)
+}
+
 // awaitHandshake finishes open once the hello of its session is verified, and starts that work unless it is running.
 func (l *Listener) awaitHandshake(now clock.Instant, open *pendingOpen) {
 	e, id := l.endpoint, open.envelope.Stream.Session
@@ -22,27 +27,30 @@ func (l *Listener) awaitHandshake(now clock.Instant, open *pendingOpen) {
 	if l.handshakes[id] = append(l.handshakes[id], open); len(l.handshakes[id]) > 1 {
 		return
 	}
-	key, verifier, service := l.key, e.trust.NewVerifier(), l.service
+	opener, verifier, service := l.selectOpener(open.envelope.Handshake), e.trust.NewVerifier(), l.service
+	var hello *secure.Hello
 	var result *session
 	work := func() {
-		if result = verifyHello(key, verifier, service, &open.envelope); result != nil && result.caller != nil && result.decryptOpen(open) {
+		if opener != nil {
+			hello, _ = opener.OpenHello(id, open.envelope.Handshake) // The only error is secure.ErrInvalidSegment.
+		}
+		if hello == nil {
+			return
+		}
+		if result = verifyHello(hello, verifier, service); result.caller != nil && result.decryptOpen(open) {
 			open.key.Expand()
 		}
 	}
 	if e.config.Offload != nil {
-		e.config.Offload(work, func(now clock.Instant) { l.finishHandshake(now, open, result) })
+		e.config.Offload(work, func(now clock.Instant) { l.finishHandshake(now, open, hello, result) })
 		return
 	}
 	work()
-	l.finishHandshake(now, open, result)
+	l.finishHandshake(now, open, hello, result)
 }
 
-// verifyHello returns the session of a FormHello, or nil if that cannot be decrypted.
-func verifyHello(key secure.ListenerKey, verifier secure.Verifier, service ids.Service, envelope *secure.Envelope) *session {
-	hello, err := key.OpenHello(envelope.Stream.Session, envelope.Handshake)
-	if err != nil {
-		return nil
-	}
+// verifyHello returns the session of hello, which refuses every open if the caller has no permission.
+func verifyHello(hello *secure.Hello, verifier secure.Verifier, service ids.Service) *session {
 	var reply *secure.Reply
 	caller, err := verifier.VerifyCaller(hello, service)
 	if err == nil {
@@ -60,19 +68,22 @@ func verifyHello(key secure.ListenerKey, verifier secure.Verifier, service ids.S
 }
 
 // finishHandshake records the result of the hello in first, and goes on with the opens that have waited for it.
-func (l *Listener) finishHandshake(now clock.Instant, first *pendingOpen, result *session) {
+// hello and result are nil if that cannot be decrypted.
+func (l *Listener) finishHandshake(now clock.Instant, first *pendingOpen, hello *secure.Hello, result *session) {
 	e, id := l.endpoint, first.envelope.Stream.Session
 	opens := l.handshakes[id]
 	delete(l.handshakes, id)
-	switch {
-	case result == nil || l.isClosed || (result.caller != nil && result.caller.Identity != first.header.Identity):
-	case result.tokenExpiryMs <= l.forgottenBeforeMs:
+	switch _, isRenewal := secure.ParseRenewal(first.envelope.Handshake); {
+	case l.isClosed, result == nil && !isRenewal:
+	case result != nil && result.caller != nil && result.caller.Identity != first.header.Identity:
+	case result == nil, result.tokenExpiryMs <= l.forgottenBeforeMs:
 		// The session may have existed, so no refusal can promise that nothing was delivered.
 		l.answerOpen(&first.header, []byte{byte(secure.FormNotice)})
 	default:
 		result.account = e.charge(first.header.Identity, usage{sessionCount: 1})
 		l.sessions.Set(id, result)
 		l.sessionQueue.Push(result)
+		l.promiseRenewal(result, hello)
 		e.config.Timers.ScheduleBy(&l.sweepTimer, now.Add(sessionRetention))
 		if result.refusal != nil && errors.Is(result.refusal.cause, apierror.UnknownKey) {
 			e.requestKeyRefresh(now)

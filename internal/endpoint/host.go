@@ -115,7 +115,7 @@ func (h *hostEnd) Transmit(now clock.Instant, route stream.Route, flags protocol
 func (h *hostEnd) sealSegment(segment *stream.Segment) *secure.Workspace {
 	envelope := secure.Envelope{Form: secure.FormData}
 	if h.session != nil && h.session.reply != nil {
-		envelope = secure.Envelope{Form: secure.FormReply, Handshake: h.session.reply[:]}
+		envelope = secure.Envelope{Form: secure.FormReply, Handshake: *h.session.reply}
 	}
 	return seal(&h.key, secure.FromHost, envelope, segment)
 }

@@ -72,6 +72,7 @@ type Listener struct {
 	sessionQueue fifo.Queue[*session]
 	// forgottenBeforeMs is the latest token expiry of a session that was removed.
 	forgottenBeforeMs int64
+	renewals          promisedRenewals
 	// refusals holds the causes of the latest refused streams, for the copies of their opens. refusalQueue holds its keys, oldest first.
 	refusals     map[secure.StreamID]error
 	refusalQueue fifo.Queue[secure.StreamID]
@@ -81,7 +82,7 @@ type Listener struct {
 	openCount  int
 	endedQueue fifo.Queue[endedStream]
 	tombstones tombstoneTable
-	// sweepTimer is scheduled while either queue or tombstones has an entry.
+	// sweepTimer is scheduled while either queue, tombstones or renewals has an entry.
 	sweepTimer clock.Timer
 
 	associations  ordered.Map[associationKey, *association]
@@ -195,6 +196,9 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	for !l.sessionQueue.IsEmpty() {
 		l.removeOldestSession()
 	}
+	for !l.renewals.queue.IsEmpty() {
+		l.removeOldestRenewal()
+	}
 	l.pendingOpens = ordered.Map[ids.Circuit, *pendingOpen]{}
 	l.endedQueue, l.tombstones = fifo.Queue[endedStream]{}, tombstoneTable{}
 	l.associations = ordered.Map[associationKey, *association]{}
@@ -236,7 +240,7 @@ func (l *Listener) removeStream(now clock.Instant, host *hostEnd) {
 	l.streams.Delete(host.id)
 }
 
-// sweep removes up to stepSize ended streams, tombstones and expired sessions.
+// sweep removes up to stepSize ended streams, tombstones, expired sessions and expired renewal secrets.
 func (l *Listener) sweep(now clock.Instant) {
 	clusterTime, timers := l.endpoint.trust.ClusterTime(), l.endpoint.config.Timers
 	for range stepSize {
@@ -247,11 +251,15 @@ func (l *Listener) sweep(now clock.Instant) {
 			l.tombstones.removeOldest()
 		case !l.sessionQueue.IsEmpty() && clusterTime.Sub(time.UnixMilli(l.sessionQueue.Peek().tokenExpiryMs)) >= sessionRetention:
 			l.removeOldestSession()
+		case !l.renewals.queue.IsEmpty() && l.renewals.queue.Peek().measureRetention(clusterTime) <= 0:
+			l.removeOldestRenewal()
 		default:
 			if !l.endedQueue.IsEmpty() {
 				timers.Schedule(&l.sweepTimer, now.Add(endedSweepInterval))
 			} else if !l.sessionQueue.IsEmpty() || !l.tombstones.isEmpty() {
 				timers.Schedule(&l.sweepTimer, now.Add(sessionRetention))
+			} else if !l.renewals.queue.IsEmpty() {
+				timers.Schedule(&l.sweepTimer, now.Add(l.renewals.queue.Peek().measureRetention(clusterTime)))
 			}
 			return
 		}

@@ -54,6 +54,8 @@ func TestReplayedOpenDeliversNothing(t *testing.T) {
 		frames := n.capture()
 		client, _ := n.connect(DialOptions{EarlyData: []byte("print")})
 		client.Close(n.now)
+		// The flow starts with a renewal.
+		n.logIn(n.clients[0], testServiceID)
 		flow, _ := n.connect(DialOptions{Network: NetworkUDP})
 		must(flow.Write(n.now, []byte("print")))
 		flow.Close(n.now)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
@@ -242,8 +243,12 @@ func runSimulation(t *testing.T, seed uint64) (trace uint64) {
 		s.deliver(frame)
 	}
 	s.run(20 * time.Minute)
-	if s.timers.Deadline() != clock.Never || s.listener.sessions.Len() > 0 || s.host.accounts.Len() > 0 {
-		t.Errorf("a timer, %d sessions or %d accounts remain", s.listener.sessions.Len(), s.host.accounts.Len())
+	if s.timers.Deadline() < s.now.Add(time.Hour) || s.host.usage != (usage{renewalCount: s.host.usage.renewalCount}) || s.listener.sessions.Len() > 0 {
+		t.Errorf("an early timer, %d sessions or usage=%+v remain", s.listener.sessions.Len(), s.host.usage)
+	}
+	s.run(secure.RenewalLifetime)
+	if s.timers.Deadline() != clock.Never || len(s.listener.renewals.byHandshake) > 0 || s.host.accounts.Len() > 0 {
+		t.Errorf("a timer, %d renewal secrets or %d accounts remain", len(s.listener.renewals.byHandshake), s.host.accounts.Len())
 	}
 	return s.trace
 }

@@ -47,7 +47,7 @@ func (v Verifier) VerifyCaller(hello *Hello, service ids.Service) (*Caller, erro
 	if err != nil {
 		return nil, err
 	}
-	if !token.VerifyHandshake(session.PublicKey, v.ClusterID, hello.transcript, hello.proof) {
+	if !hello.provesKey(session.PublicKey, v.ClusterID) {
 		return nil, apierror.New(apierror.Unauthenticated, "the caller does not hold the key of identity=%q", session.IdentityName)
 	}
 	hello.TokenExpiryMs = session.ExpiresAt.UnixMilli()

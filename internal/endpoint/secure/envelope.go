@@ -20,20 +20,20 @@ const (
 	FormData Form = iota + 1
 	// FormOpen is FormData that names its stream.
 	FormOpen
-	// FormHello is an open under the early key, with the first handshake message.
+	// FormHello is an open under the early key, with the first handshake message: a hello or a renewal.
 	FormHello
 	// FormReply is FormData with the second handshake message.
 	FormReply
 	// FormRefusal holds a listener's final refusal of a stream.
 	FormRefusal
-	// FormNotice says that the listener takes no new handshake. It is not authenticated, and promises nothing.
+	// FormNotice says that the listener does not take this handshake. It is not authenticated, and promises nothing.
 	FormNotice
 )
 
 // MaxEnvelopeOverhead bounds what an envelope adds to its plaintext, without Handshake.
 const MaxEnvelopeOverhead = 1 + 8 + 4 + 2 + binary.MaxVarintLen64 + tagSize
 
-// SessionID names one handshake. It is a hash of the encapsulated key.
+// SessionID names one handshake or renewal. It is a hash of the encapsulated key, or of the renewal's header.
 type SessionID uint64
 
 // StreamID names a stream at its listener.

@@ -1,6 +1,7 @@
 package secure
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hkdf"
@@ -23,8 +24,9 @@ const (
 	// maxGrantSize bounds an encoded, signed grant.
 	maxGrantSize = 512
 
-	helloInfo = "holdfast hello v1"
-	replyInfo = "holdfast reply v1"
+	helloInfo   = "holdfast hello v1"
+	replyInfo   = "holdfast reply v1"
+	renewalInfo = "holdfast renewal v1"
 )
 
 var handshakeKEM = hpke.DHKEM(ecdh.P256())
@@ -59,16 +61,36 @@ func (s *SessionKeys) deriveForward(reply exporter) {
 // ClientSession is a device's end of its handshake with one listener, under one token.
 type ClientSession struct {
 	SessionKeys
-	// hello and replyKey are nil once the handshake is complete.
-	hello    []byte
+	// pending is nil once the handshake is complete.
+	pending *pendingHandshake
+}
+
+type pendingHandshake struct {
+	hello []byte
+	// replyKey is nil in a renewal.
 	replyKey hpke.PrivateKey
+	// origin has only Handshake and deviceKey.
+	origin RenewalSecret
+}
+
+func checkPermissionSize(sessionToken string, grant []byte) error {
+	if len(sessionToken) > token.MaxSessionSize || len(grant) > maxGrantSize {
+		return apierror.New(apierror.InvalidArgument, "token size=%d limit=%d, grant size=%d limit=%d",
+			len(sessionToken), token.MaxSessionSize, len(grant), maxGrantSize)
+	}
+	return nil
+}
+
+// appendPermission appends the last fields of a hello or a renewal.
+func appendPermission(buffer []byte, sessionToken string, grant []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(len(grant)))
+	return append(append(buffer, grant...), sessionToken...)
 }
 
 // NewClientSession starts a handshake with the listener that holds listenerKey. grant may be empty.
 func NewClientSession(device *pki.Credentials, sessionToken string, grant, listenerKey []byte) (*ClientSession, error) {
-	if len(sessionToken) > token.MaxSessionSize || len(grant) > maxGrantSize {
-		return nil, apierror.New(apierror.InvalidArgument, "token size=%d limit=%d, grant size=%d limit=%d",
-			len(sessionToken), token.MaxSessionSize, len(grant), maxGrantSize)
+	if err := checkPermissionSize(sessionToken, grant); err != nil {
+		return nil, err
 	}
 	publicKey, err := handshakeKEM.NewPublicKey(listenerKey)
 	if err != nil {
@@ -79,31 +101,44 @@ func NewClientSession(device *pki.Credentials, sessionToken string, grant, liste
 		return nil, fmt.Errorf("start handshake: %w", err)
 	}
 	replyKey := mustSucceed(handshakeKEM.GenerateKey())
-	content := binary.BigEndian.AppendUint16(replyKey.PublicKey().Bytes(), uint16(len(grant)))
-	content = append(append(content, grant...), sessionToken...)
+	content := appendPermission(replyKey.PublicKey().Bytes(), sessionToken, append([]byte(renewalRequest), grant...))
 	proof := token.SignHandshake(device.Key, device.ClusterID, buildTranscript(sender, content))
 	sealed := mustSucceed(sender.Seal(nil, append(proof, content...)))
 	keys := SessionKeys{ID: computeSessionID(encapsulated), early: exportSecret(sender, "early")}
-	return &ClientSession{SessionKeys: keys, hello: slices.Concat(encapsulated, sealed), replyKey: replyKey}, nil
+	origin := RenewalSecret{Handshake: keys.ID, deviceKey: [ed25519.PublicKeySize]byte(device.PublicKey())}
+	return &ClientSession{SessionKeys: keys, pending: &pendingHandshake{slices.Concat(encapsulated, sealed), replyKey, origin}}, nil
 }
 
 // Hello returns the first handshake message, or nil once the handshake is complete.
-func (s *ClientSession) Hello() []byte { return s.hello }
-
-// OpenReply is StreamKey.Open for a FormReply of an incomplete handshake. It
-// completes the handshake if and only if the segment is authentic.
-func (s *ClientSession) OpenReply(w *Workspace, number uint32, envelope *Envelope) bool {
-	recipient, err := hpke.NewRecipient(envelope.Handshake, s.replyKey, hpke.HKDFSHA256(), hpke.ExportOnly(), []byte(replyInfo))
-	if err != nil {
-		return false
+func (s *ClientSession) Hello() []byte {
+	if s.pending == nil {
+		return nil
 	}
-	candidate := s.SessionKeys
-	candidate.deriveForward(recipient)
+	return s.pending.hello
+}
+
+// OpenReply is StreamKey.Open for a FormReply of an incomplete handshake. It completes the handshake if and
+// only if the segment is authentic. promised is nil unless the listener keeps a secret for the next session.
+func (s *ClientSession) OpenReply(w *Workspace, number uint32, envelope *Envelope) (promised *RenewalSecret, isAuthentic bool) {
+	candidate, promise := s.SessionKeys, envelope.Handshake
+	if replyKey := s.pending.replyKey; replyKey != nil {
+		encapsulated := promise[:min(len(promise), publicKeySize)]
+		recipient, err := hpke.NewRecipient(encapsulated, replyKey, hpke.HKDFSHA256(), hpke.ExportOnly(), []byte(replyInfo))
+		if err != nil {
+			return nil, false
+		}
+		candidate.deriveForward(recipient)
+		promise = promise[publicKeySize:]
+	}
 	if key := candidate.DeriveKey(number); !key.Open(w, FromHost, envelope) {
-		return false
+		return nil, false
+	}
+	if len(promise) == expirySize {
+		promised = new(s.pending.origin.deriveSuccessor(&candidate))
+		promised.ExpiryMs = int64(binary.BigEndian.Uint64(promise))
 	}
 	*s = ClientSession{SessionKeys: candidate}
-	return true
+	return promised, true
 }
 
 // ListenerKey is the key that a listener makes at its start and never stores.
@@ -123,11 +158,31 @@ type Hello struct {
 	Token string
 	// TokenExpiryMs is set by VerifyCaller.
 	TokenExpiryMs int64
+	// IsRenewal says that a RenewalSecret has opened the message, and RequestsRenewal that the device asks for its first.
+	IsRenewal, RequestsRenewal bool
 
-	grant      []byte
-	replyKey   []byte
-	proof      []byte
-	transcript []byte
+	grant []byte
+	// A renewal has no replyKey, proof or transcript.
+	replyKey, proof, transcript []byte
+	// origin has opened a renewal. Otherwise it has only the deviceKey that provesKey has accepted.
+	origin RenewalSecret
+}
+
+// parsePermission is the inverse of appendPermission, and reports whether input is well formed.
+func (h *Hello) parsePermission(input cryptobyte.String) bool {
+	isValid := input.ReadUint16LengthPrefixed((*cryptobyte.String)(&h.grant))
+	h.grant, h.RequestsRenewal = bytes.CutPrefix(h.grant, []byte(renewalRequest))
+	h.Token = string(input)
+	return isValid
+}
+
+// provesKey reports whether the holder of deviceKey has signed the hello, or the one that a renewal descends from.
+func (h *Hello) provesKey(deviceKey ed25519.PublicKey, clusterID string) bool {
+	if !h.IsRenewal && token.VerifyHandshake(deviceKey, clusterID, h.transcript, h.proof) {
+		h.origin.deviceKey = [ed25519.PublicKeySize]byte(deviceKey)
+		return true
+	}
+	return h.IsRenewal && h.origin.IsFor(deviceKey)
 }
 
 // OpenHello decrypts the handshake message of session.
@@ -145,22 +200,21 @@ func (k ListenerKey) OpenHello(session SessionID, message []byte) (*Hello, error
 	}
 	hello := &Hello{Keys: SessionKeys{ID: session, early: exportSecret(recipient, "early")}}
 	input := cryptobyte.String(plaintext)
-	isValid := input.ReadBytes(&hello.proof, ed25519.SignatureSize) &&
-		input.ReadBytes(&hello.replyKey, publicKeySize) &&
-		input.ReadUint16LengthPrefixed((*cryptobyte.String)(&hello.grant))
-	if !isValid {
+	if !input.ReadBytes(&hello.proof, ed25519.SignatureSize) || !input.ReadBytes(&hello.replyKey, publicKeySize) || !hello.parsePermission(input) {
 		return nil, ErrInvalidSegment
 	}
-	hello.Token = string(input)
 	hello.transcript = buildTranscript(recipient, plaintext[ed25519.SignatureSize:])
 	return hello, nil
 }
 
-// Reply is the second handshake message.
-type Reply [publicKeySize]byte
+// Reply is the second handshake message: an encapsulated key, except in a renewal, and then what PromiseRenewal adds.
+type Reply []byte
 
 // Complete derives the forward secret, and returns the reply.
 func (h *Hello) Complete() (*Reply, error) {
+	if h.IsRenewal {
+		return new(Reply), nil
+	}
 	replyKey, err := handshakeKEM.NewPublicKey(h.replyKey)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "the caller's reply key is invalid: %v", err)
@@ -170,5 +224,5 @@ func (h *Hello) Complete() (*Reply, error) {
 		return nil, fmt.Errorf("answer handshake: %w", err)
 	}
 	h.Keys.deriveForward(sender)
-	return (*Reply)(reply), nil
+	return new(Reply(reply)), nil
 }

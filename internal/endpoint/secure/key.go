@@ -32,6 +32,7 @@ const (
 	labelStream  = 's'
 	labelRefusal = 'r'
 	labelEpoch   = 'e'
+	labelRenewal = 'n'
 )
 
 type secret [secretSize]byte

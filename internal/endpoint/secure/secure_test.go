@@ -110,14 +110,19 @@ func sealSegment(key StreamKey, direction Direction, envelope Envelope) *Envelop
 	return &envelope
 }
 
+func isAuthenticReply(client *ClientSession, number uint32, envelope *Envelope) bool {
+	_, isAuthentic := client.OpenReply(&Workspace{}, number, envelope)
+	return isAuthentic
+}
+
 func TestListenerKeyDoesNotOpenLaterData(t *testing.T) {
 	listener := GenerateListenerKey()
 	client := mustSucceed(NewClientSession(testDevice, "token", nil, listener.PublicBytes()))
 	recorded := client.Hello()
 	host := mustSucceed(listener.OpenHello(client.ID, recorded))
 	reply := mustSucceed(host.Complete())
-	segment := sealSegment(host.Keys.DeriveKey(1), FromHost, Envelope{Form: FormReply, Handshake: reply[:], Counter: 1})
-	if client.OpenReply(&Workspace{}, 2, segment) || !client.OpenReply(&Workspace{}, 1, segment) || client.replyKey != nil {
+	segment := sealSegment(host.Keys.DeriveKey(1), FromHost, Envelope{Form: FormReply, Handshake: *reply, Counter: 1})
+	if isAuthenticReply(client, 2, segment) || !isAuthenticReply(client, 1, segment) || client.pending != nil {
 		t.Fatal("the reply completes the handshake for the wrong stream, or not for its own")
 	}
 	repeated := mustSucceed(listener.OpenHello(client.ID, recorded))
@@ -193,7 +198,7 @@ func FuzzEnvelope(f *testing.F) {
 		if hello, err := listener.OpenHello(envelope.Stream.Session, envelope.Handshake); err == nil && hello.Token != "token" {
 			t.Errorf("opened an altered hello with token=%q", hello.Token)
 		}
-		if _, isAuthentic := client.OpenRefusal(1, &envelope); isAuthentic || client.OpenReply(&Workspace{}, 1, &envelope) {
+		if _, isAuthentic := client.OpenRefusal(1, &envelope); isAuthentic || isAuthenticReply(client, 1, &envelope) {
 			t.Error("accepted a forged answer")
 		}
 	})

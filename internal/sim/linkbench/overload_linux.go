@@ -33,7 +33,7 @@ const (
 	normalShare = 0.5
 	// recoveryWindow is the resolution of the time to recover.
 	recoveryWindow = 250 * time.Millisecond
-	// handshakeServiceCount is the number of connects with a handshake for each login.
+	// handshakeServiceCount is the number of connects with a new session for each login.
 	handshakeServiceCount = 50
 	// generatorGCPercent keeps the load generator's collections out of most measurements.
 	generatorGCPercent = 800
@@ -134,7 +134,7 @@ func newOverloadCommand() *cobra.Command {
 	flags.IntVar(&options.peerCount, "peers", 4, "nodes of each other role")
 	flags.IntVar(&options.clientCount, "identities", 200, "clients, each with an identity of its own")
 	flags.IntVar(&options.streamCount, "streams", 200, "streams that are established before each overload")
-	flags.BoolVar(&options.needsHandshakes, "handshakes", false, "make each connect need an end-to-end handshake")
+	flags.BoolVar(&options.needsHandshakes, "handshakes", false, "make each connect need a new end-to-end session, which is a renewal after the first")
 	flags.Float64Var(&options.capacity, "rate", 0, "take this many connects a second as the capacity, instead of searching")
 	flags.Float64SliceVar(&options.factors, "factor", []float64{2, 10}, "offered load of each overload, over the capacity; 0 for none")
 	flags.DurationVar(&options.recoveryDuration, "recovery", 10*time.Second, "length of the normal load after each overload")

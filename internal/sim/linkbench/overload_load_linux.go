@@ -42,7 +42,7 @@ type loadPhase struct {
 // connectLoad opens, uses and closes streams from many clients.
 type connectLoad struct {
 	clients []*sdk.Client
-	// With several services, a client dials each once and then logs in again, so that each connect needs a handshake.
+	// With several services, a client dials each once and then logs in again, so that each connect needs a new session.
 	services   []string
 	dialCounts []atomic.Int64
 	random     *rand.Rand

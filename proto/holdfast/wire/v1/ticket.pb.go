@@ -1334,12 +1334,12 @@ var File_holdfast_wire_v1_ticket_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/wire/v1/ticket.proto\x12\x10holdfast.wire.v1\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\"|\n" +
+	"\x1dholdfast/wire/v1/ticket.proto\x12\x10holdfast.wire.v1\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\"\x82\x01\n" +
 	"\x06Signed\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\rR\fcontrollerId\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\rR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xea\x02\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignatureJ\x04\bs\x10t\"\xea\x02\n" +
 	"\x11ListenerStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
