@@ -115,6 +115,9 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	config.ReadSavedRootID = c.saver.ReadSavedRootID
 	config.ReportFailure = func(err error) { go c.adoptReplacedKey(c.machine.Credentials(), err) }
 	c.machine = client.NewMachine(credentials, config, output{c})
+	context.AfterFunc(c.lifetime, clock.WatchWakes(func(sleepDuration time.Duration) {
+		c.driver.Run(func(now clock.Instant) { c.machine.HandleWake(now, sleepDuration) })
+	}))
 	return c, nil
 }
 

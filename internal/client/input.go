@@ -32,6 +32,12 @@ func (m *Machine) HandleDisconnect(now clock.Instant, a *Attachment, cause error
 	m.loop.FinishInput(now)
 }
 
+// HandleWake is as in routerselect.Selector.
+func (m *Machine) HandleWake(now clock.Instant, sleepDuration time.Duration) {
+	m.selector.HandleWake(now, sleepDuration)
+	m.loop.FinishInput(now)
+}
+
 // HandleIDToken answers Output.FetchIDToken.
 func (m *Machine) HandleIDToken(now clock.Instant, idToken string, err error) {
 	m.session.HandleIDToken(now, idToken, err)

@@ -19,7 +19,19 @@ type KernelTimer struct {
 
 // NewKernelTimer returns a timer that is not set. It calls fire on a goroutine of its own at each expiry, until Stop.
 func NewKernelTimer(fire func()) (*KernelTimer, error) {
-	fileDescriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	return newKernelTimer(unix.CLOCK_MONOTONIC, fire)
+}
+
+// newSuspendTimer is as in wakeWatcher. It does not end a suspend.
+func newSuspendTimer(fire func()) RealTimer {
+	if timer, err := newKernelTimer(unix.CLOCK_BOOTTIME, fire); err == nil {
+		return timer
+	}
+	return newPollingTimer(fire)
+}
+
+func newKernelTimer(clockID int, fire func()) (*KernelTimer, error) {
+	fileDescriptor, err := unix.TimerfdCreate(clockID, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}

@@ -13,6 +13,8 @@ type KernelTimer struct{}
 // NewKernelTimer returns errors.ErrUnsupported.
 func NewKernelTimer(func()) (*KernelTimer, error) { return nil, errors.ErrUnsupported }
 
+func newSuspendTimer(fire func()) RealTimer { return newPollingTimer(fire) }
+
 // Reset does nothing.
 func (*KernelTimer) Reset(time.Duration) bool { return false }
 

@@ -151,7 +151,7 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 	s := a.selector
 	if answersNewestPing := requestID != 0 && requestID == a.pingID; answersNewestPing {
 		a.recordBacklog(now)
-		a.pingID = 0
+		a.pingID, a.replaceAt = 0, 0
 		// The bound keeps one pause of the router from slowing detection for minutes.
 		sample := min(now.Sub(a.pingedAt), 2*a.detector.Timeout(now))
 		a.scorePing(now, welcome)

@@ -44,6 +44,8 @@ type keepalive struct {
 	backlogEndsAt clock.Instant
 	// checksRepaidAt is when the router may again get checkBurst pings.
 	checksRepaidAt clock.Instant
+	// replaceAt is when the connection is replaced, unless the newest ping is answered before. It is 0 except after a sleep.
+	replaceAt clock.Instant
 }
 
 // Latency returns the round trips that pings have measured.
@@ -82,6 +84,11 @@ func (s *Selector) selectPingSettings() (keepaliveMs uint32, isWatching bool) {
 		interval = hostKeepalive
 	}
 	return uint32(interval.Milliseconds()), s.needs.WatchesViews()
+}
+
+// selectKeepalive returns the longest time for which the router expects to hear nothing.
+func (a *Attachment) selectKeepalive() time.Duration {
+	return time.Duration(a.ping.KeepaliveMs) * time.Millisecond
 }
 
 func (a *Attachment) sendPing(now clock.Instant) {

@@ -71,6 +71,8 @@ type Selector struct {
 	ingress, standby *Attachment
 	// leftAt is when the previous ingress was last heard, or 0 before there was one.
 	leftAt clock.Instant
+	// wokeAt is the end of the last sleep, or 0.
+	wokeAt clock.Instant
 	// expectedCount counts the attempts that are likely to succeed soon.
 	expectedCount int
 	// err is the last failure of any router.
@@ -149,7 +151,7 @@ func (s *Selector) FindFailure() error {
 
 // WasIdleAtMove reports whether a stream that was last used at usedAt was idle when the previous ingress was last heard.
 func (s *Selector) WasIdleAtMove(usedAt clock.Instant) bool {
-	return s.config.IngressCheckInterval <= 0 && s.leftAt.Sub(usedAt) >= protocol.DeviceKeepalive
+	return s.config.IngressCheckInterval <= 0 && !s.hasLeftAtWake() && s.leftAt.Sub(usedAt) >= protocol.DeviceKeepalive
 }
 
 // RecordDial takes the service of a dial that starts, or that a host has accepted. Other routers are tested with it.
@@ -209,6 +211,7 @@ func (s *Selector) Reconcile(now clock.Instant) {
 	if s.deferredDenial != nil && s.PollDeadline(now, s.denialDeadline) {
 		s.applyDeferredDenial(now)
 	}
+	s.replaceUnanswered(now)
 	s.expireProhibitions(now)
 	s.advanceRounds(now)
 	var best *Attachment

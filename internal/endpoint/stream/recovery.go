@@ -173,6 +173,10 @@ func (m *Machine) IsUnreachable() bool {
 }
 
 func (m *Machine) handleTimer(now clock.Instant) {
+	if r := &m.recovery; r.silentSince != 0 && now.Sub(r.overdueAt) > maxProbeInterval {
+		// The process was paused, and has sent no probe meanwhile.
+		r.silentSince = min(now, r.silentSince.Add(now.Sub(r.overdueAt)))
+	}
 	silence := m.measureSilence(now)
 	switch {
 	case now >= m.expiresAt:

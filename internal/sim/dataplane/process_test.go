@@ -35,6 +35,8 @@ type process struct {
 	startedAt clock.Instant
 	// crashedAt is the simulated time of the last crash.
 	crashedAt clock.Instant
+	// pausedAt is the simulated time at which the last pause began.
+	pausedAt clock.Instant
 	// startCount numbers the starts, so that an event of an earlier one is ignored.
 	startCount int
 	// start builds the state of a new start. It sets timers, and may set advance and accept.
@@ -142,7 +144,7 @@ func (p *process) crash(state processState) {
 func (p *process) pause() {
 	if p.state == stateRunning {
 		p.trace("%s pauses", p.name)
-		p.state = statePaused
+		p.state, p.pausedAt = statePaused, p.now
 		p.events.Cancel(&p.wakeTimer)
 	}
 }
@@ -156,6 +158,9 @@ func (p *process) resume() {
 			p.timers.Lateness.Record(now, now.Sub(p.timers.Deadline()))
 		}
 		p.events.Schedule(&p.wakeTimer, p.now.Add(p.drawDuration(0, time.Millisecond)))
+		if d, sleepDuration := p.device, p.now.Sub(p.pausedAt); d != nil {
+			d.runAfter(0, func(now clock.Instant) { d.machine.HandleWake(now, sleepDuration) })
+		}
 		p.retransmit()
 	}
 }

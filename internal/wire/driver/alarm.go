@@ -22,12 +22,8 @@ const (
 // input that is ready, so that no timeout overtakes its answer. Its methods but fire require the Driver's lock.
 type alarm struct {
 	// run must call acknowledge.
-	run func()
-	// timer is a *time.Timer or a *clock.KernelTimer.
-	timer interface {
-		Reset(delay time.Duration) bool
-		Stop() bool
-	}
+	run     func()
+	timer   clock.RealTimer
 	yielder overload.Yielder
 	// deadline is the clock.Instant at which the alarm fires.
 	deadline atomic.Int64
