@@ -49,8 +49,11 @@ func (a *association) handleTimer(now clock.Instant) {
 		a.listener.associations.Delete(a.associationKey)
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
 		a.visitStreams(now, func(now clock.Instant, host *hostEnd) {
-			host.leaveCircuit(now)
-			host.Fail(now, cause)
+			if host.leaveCircuit(now); host.computeResumeExtension() > 0 {
+				host.suspend(now, now)
+			} else {
+				host.Fail(now, cause)
+			}
 		})
 		return
 	}
@@ -178,7 +181,9 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 	for _, sequence := range message.GetClosed().GetSequences() {
 		l.pendingOpens.Delete(ids.Circuit{Ingress: header.Ingress(), Incarnation: header.Incarnation, Sequence: sequence})
 	}
-	if denied := message.GetDenied(); denied.GetError() != nil {
+	if denied := message.GetDenied(); denied.GetError() != nil && header.IsLocalMessage() {
+		l.resetSuspended(now, denied)
+	} else if denied.GetError() != nil {
 		l.handleDenied(now, getAssociationKey(header), denied)
 	}
 	found := l.associations.Get(getAssociationKey(header))

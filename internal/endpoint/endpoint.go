@@ -77,6 +77,7 @@ type Endpoint struct {
 	// attributeLosses corrects the attributes of tokens. attributeTimer applies new entries to open streams.
 	attributeLosses map[ids.Identity]attributeLoss
 	attributeTimer  clock.Timer
+	suspensions     suspensionTable
 	// keyRefreshAt is the earliest time of the next Config.RefreshKeys.
 	keyRefreshAt clock.Instant
 }

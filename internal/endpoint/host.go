@@ -51,6 +51,7 @@ func (s *Stream) Reject(now clock.Instant, cause error) error {
 // attach makes the circuit of an open the stream's own, and applies that open.
 func (h *hostEnd) attach(now clock.Instant, flags protocol.Flags, header *protocol.Header, open *stream.Segment) {
 	h.leaveCircuit(now)
+	h.listener.endpoint.suspensions.remove(h)
 	h.association, h.sequence, h.index = h.listener.getOrCreateAssociation(now, header), header.Sequence, header.Index
 	h.association.streams.Set(h.sequence, h)
 	route := h.association.learnRoutes(now, header, true)
@@ -81,7 +82,7 @@ func (h *hostEnd) closeCircuit(now clock.Instant, cause error, resumeWithin time
 	if !h.IsWriteClosed() {
 		h.leaveCircuit(now)
 	}
-	h.DetachUntil(now, now.Add(resumeWithin))
+	h.suspend(now, now.Add(resumeWithin))
 }
 
 // openSegment decrypts and parses a segment from the client, and reports whether it is authentic.
@@ -164,5 +165,6 @@ func (h *hostEnd) HandleEnd(now clock.Instant, cause error) {
 			h.sendSegment(now, h.Route(), 0, refusal)
 		}
 	}
+	h.listener.endpoint.suspensions.remove(h)
 	h.listener.retireStream(now, h)
 }

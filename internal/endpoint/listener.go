@@ -139,6 +139,7 @@ func (l *Listener) SetRouters(now clock.Instant, routers []ids.Router) {
 		return
 	}
 	l.routers = slices.Clone(routers)
+	l.endpoint.suspensions.repeatAudit(now)
 	visitInSteps(l.endpoint, now, &l.associations, stepSize, func(now clock.Instant, batch []*association) {
 		for _, each := range batch {
 			each.applyRouters(now)

@@ -169,7 +169,9 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 	}
 	l.updateRefusal()
 	binder.identity.ObserveIndex(statement.Index)
-	l.endpoint.AdoptRanges(&wirev1.ServiceStatement{Index: statement.Index, ExpiryMs: statement.ExpiryMs, Addresses: reply.Addresses, Ports: reply.Ports})
+	l.endpoint.AdoptRanges(&wirev1.ServiceStatement{
+		Index: statement.Index, ExpiryMs: statement.ExpiryMs, Addresses: reply.Addresses, Ports: reply.Ports, ResumeTimeoutMs: statement.ResumeTimeoutMs,
+	})
 	if statement.Index >= l.index {
 		l.index, l.serviceID = statement.Index, ids.Service(statement.ServiceId)
 		l.endpoint.SetServiceID(l.serviceID)

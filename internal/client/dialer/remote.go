@@ -12,11 +12,12 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	// maxDetachedTime is how long a stream waits for a circuit.
+	// maxDetachedTime is how long a stream waits for a circuit, unless its service extends that.
 	maxDetachedTime = time.Minute
 	// absenceTimeout is how long a stream without a circuit waits for a listener that is offline.
 	absenceTimeout = 15 * time.Second
@@ -26,7 +27,7 @@ const (
 // circuit wait for one Resolve, and then resume in one batch.
 type remote struct {
 	target *target
-	// The statement names the service, the binding and the host.
+	// The statement is that of the last dial, and names the service, the binding and the host.
 	*wirev1.ListenerStatement
 	// roundTrip is from the ingress to the egress.
 	roundTrip   time.Duration
@@ -51,9 +52,10 @@ type remote struct {
 func (t *target) addStream(listener *offeredListener) *remote {
 	r := t.remotes.Get(listener.Binding)
 	if r == nil {
-		r = &remote{target: t, ListenerStatement: listener.statement, egressSearch: routerselect.Search{AsksOnlyEgresses: true}}
-		t.remotes.Set(r.Binding, r)
+		r = &remote{target: t, egressSearch: routerselect.Search{AsksOnlyEgresses: true}}
+		t.remotes.Set(listener.Binding, r)
 	}
+	r.ListenerStatement = listener.statement
 	r.roundTrip = time.Duration(listener.RoundTripUs) * time.Microsecond
 	r.absentAt = 0
 	r.streamCount++
@@ -84,8 +86,8 @@ func (r *remote) reconcile(now clock.Instant) {
 			channel.stream.Fail(now, r.newSilenceError())
 		case a != nil:
 			isForeground = isForeground || channel.isQueued || !a.IsHealthy()
-		case dialer.PollDeadline(now, channel.lostAt.Add(maxDetachedTime)):
-			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
+		case dialer.PollDeadline(now, channel.lostAt.Add(channel.computeDetachedTimeout())):
+			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, channel.computeDetachedTimeout())
 			channel.stream.Fail(now, dialer.session.ExplainCancellation(cause, r.retry.Err))
 		default:
 			// An offline host has every device's streams waiting for it, so they ask rarely.
@@ -209,7 +211,15 @@ func (c *Channel) selectAbsenceTimeout() time.Duration {
 	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) {
 		return absenceTimeout
 	}
-	return maxDetachedTime
+	return c.computeDetachedTimeout()
+}
+
+// computeDetachedTimeout returns how long the stream waits for a circuit, which is at least as long as its host does.
+func (c *Channel) computeDetachedTimeout() time.Duration {
+	if c.dial != nil {
+		return maxDetachedTime
+	}
+	return maxDetachedTime + protocol.ComputeResumeExtension(c.remote.ResumeTimeoutMs)
 }
 
 func (r *remote) newSilenceError() error {

@@ -72,6 +72,7 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 			CurrentAtMs:      max(0, expiryMs-state.Limits().ServeLimit().Milliseconds()),
 			Index:            state.Snapshot.Index(),
 			DestinationsHash: token.HashDestinations(service.Addresses, service.Ports),
+			ResumeTimeoutMs:  service.ResumeTimeoutMs,
 		}))
 	})
 	if statement != last {

@@ -54,6 +54,7 @@ func (a *Authority) SignService(state *State, service *apiv1.Service) (*Statemen
 	statement, err := a.renewStatement(state, last, service, func(key token.SigningKey, expiryMs int64) []byte {
 		return token.Encode(token.SignServiceStatement(key, a.clusterID, &wirev1.ServiceStatement{
 			ServiceId: service.Id, Index: state.Snapshot.Index(), ExpiryMs: expiryMs, Addresses: service.Addresses, Ports: service.Ports,
+			ResumeTimeoutMs: service.ResumeTimeoutMs,
 		}))
 	})
 	if statement != last {

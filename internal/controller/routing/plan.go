@@ -68,7 +68,7 @@ func NewPlan(snapshot *store.Snapshot) *Plan {
 		if config, service := plan.configs[ids.Router(hosted.RouterId)], snapshot.Service(ids.Service(hosted.ServiceId)); config != nil {
 			config.Hosted = append(config.Hosted, &wirev1.HostedTerminator{
 				Id: hosted.Id, Name: hosted.Name, Target: hosted.Target, Forward: hosted.Forward, ProxyProtocol: hosted.ProxyProtocol,
-				ServiceId: service.Id, ServiceName: service.Name, Addresses: service.Addresses, Ports: service.Ports,
+				ServiceId: service.Id, ServiceName: service.Name, Addresses: service.Addresses, Ports: service.Ports, ResumeTimeoutMs: service.ResumeTimeoutMs,
 			})
 		}
 	}

@@ -21,6 +21,9 @@ func (s *Snapshot) hasPreparedPart(transaction *apiv1.Transaction) bool {
 		if identity := object.GetIdentity(); identity != nil {
 			return hasRole(identity) || identity.Blocked != nil || identity.Staff != nil || s.checkAttributesClaimed(identity) != nil
 		}
+		if object.GetService().GetResumeTimeoutMs() != 0 {
+			return true
+		}
 		if settings := object.GetClusterSettings(); settings != nil {
 			return settings.VoterPlacement != apiv1.Placement_PLACEMENT_UNSPECIFIED
 		}
@@ -75,7 +78,7 @@ func (e *edit) prepareAndDelete() error {
 func (e *edit) preparePuts() error {
 	for _, object := range e.transaction.Puts {
 		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object),
-			e.checkRouterKeySupported(object.GetEnrollmentKey()), e.preparePlacement(object.GetClusterSettings()))
+			e.checkRouterKeySupported(object.GetEnrollmentKey()), e.preparePlacement(object.GetClusterSettings()), e.checkResumeTimeoutSupported(object.GetService()))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
 			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity), e.checkStaffOrigin(object))

@@ -102,7 +102,7 @@ func validateBody(body Body) error {
 		return err
 	case *apiv1.Service:
 		return cmp.Or(ValidateName("name", body.Name), validateAttributes(body.Attributes),
-			validateRangeList("address", body.Addresses), validateRangeList("port", body.Ports))
+			validateRangeList("address", body.Addresses), validateRangeList("port", body.Ports), validateResumeTimeout(body.ResumeTimeoutMs))
 	case *apiv1.Policy:
 		return cmp.Or(ValidateName("name", body.Name), validateGrant(body))
 	case *apiv1.Router:

@@ -172,6 +172,9 @@ func (m *Machine) isClosed() bool { return m.sender.endFlags&FlagStop != 0 }
 // isPeerClosed reports whether the peer has called Close, and all its data has arrived.
 func (m *Machine) isPeerClosed() bool { return m.receiver.endFlags&FlagStop != 0 }
 
+// BufferedSize returns the bytes that are unread or unacknowledged.
+func (m *Machine) BufferedSize() int { return m.sender.buffer.size() + m.receiver.buffer.size() }
+
 // IsDelivered reports whether the peer has acknowledged every byte written.
 func (m *Machine) IsDelivered() bool { return m.sender.acked >= m.sender.written }
 

@@ -23,7 +23,7 @@ const (
 	maxAccessCount = 1 << 22
 )
 
-// accessKey has identity 0 in a terminator's own access.
+// accessKey has identity 0 in a terminator's own access, and ingress 0 in that of an identity's suspended streams.
 type accessKey struct {
 	binding   ids.Binding
 	keyPrefix uint64
@@ -138,7 +138,9 @@ func (a *access) newReturnHeader() protocol.Header {
 }
 
 func (e *Egress) sendToIngress(now clock.Instant, entry *access, message *wirev1.CircuitMessage) {
-	e.links.SendMessage(now, 0, new(entry.newReturnHeader()), message)
+	if entry.ingress != 0 {
+		e.links.SendMessage(now, 0, new(entry.newReturnHeader()), message)
+	}
 }
 
 // sendToHost sends message ahead of the access's held frames.

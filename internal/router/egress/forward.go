@@ -125,8 +125,13 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 		}
 		return false
 	}
+	ingress := header.Ingress()
+	if header.IsLocalMessage() {
+		// A suspended stream has no ingress.
+		ingress = 0
+	}
 	for _, audited := range message.GetAudit().GetCircuits() {
-		key := accessKey{binding: header.Binding, keyPrefix: audited.KeyPrefix, identity: ids.Identity(audited.IdentityId), ingress: header.Ingress()}
+		key := accessKey{binding: header.Binding, keyPrefix: audited.KeyPrefix, identity: ids.Identity(audited.IdentityId), ingress: ingress}
 		entry, isNew := e.findAccess(bound, key)
 		// A host may fill only half of the table, so that it cannot crowd out opens.
 		if entry == nil && e.accesses.Len() < maxAccessCount/2 {
@@ -141,5 +146,5 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 			e.reviewAccess(now, entry)
 		}
 	}
-	return true
+	return ingress != 0
 }

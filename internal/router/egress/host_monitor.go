@@ -124,11 +124,14 @@ func (e *Egress) sendProbe(host *Host) {
 // takeProbeAnswer sees each frame from host, and reports whether it is addressed to its monitor.
 func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol.Header, body []byte) bool {
 	host.monitor.heardAt = now
-	if header.Kind != protocol.KindMessage || header.Incarnation != 0 || header.Path.Len() != 1 {
+	if !header.IsLocalMessage() {
 		return false
 	}
 	monitor, answer := &host.monitor, new(wirev1.CircuitMessage)
-	if monitor.state == probeAnswered || answer.UnmarshalVT(body) != nil || answer.RequestId != monitor.requestID {
+	if answer.UnmarshalVT(body) != nil || answer.GetAudit() != nil {
+		return false
+	}
+	if monitor.state == probeAnswered || answer.RequestId != monitor.requestID {
 		return true
 	}
 	// Without a baseline the timeout has said nothing about the host, whose line may only be long.

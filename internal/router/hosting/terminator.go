@@ -82,7 +82,9 @@ func (t *terminator) getRanges() (addresses, ports []string) {
 // adoptRanges takes the addresses and ports of a configuration. They need no expiry: the router
 // admits an open only with an unexpired ticket's pass, and that ticket's statement precedes it.
 func (t *terminator) adoptRanges(config *wirev1.HostedTerminator) {
-	t.listener.AdoptRanges(&wirev1.ServiceStatement{Index: t.host.configured.GetIndex(), ExpiryMs: math.MaxInt64 / 2, Addresses: config.Addresses, Ports: config.Ports})
+	t.listener.AdoptRanges(&wirev1.ServiceStatement{
+		Index: t.host.configured.GetIndex(), ExpiryMs: math.MaxInt64 / 2, Addresses: config.Addresses, Ports: config.Ports, ResumeTimeoutMs: config.ResumeTimeoutMs,
+	})
 }
 
 func (t *terminator) hasSameService(other *wirev1.HostedTerminator) bool {
@@ -94,7 +96,7 @@ func (t *terminator) hasOutdatedProxyProtocol(other *wirev1.HostedTerminator) bo
 	return t.config.Id == other.Id && t.config.ProxyProtocol != other.ProxyProtocol
 }
 
-// hasSameTarget reports whether other differs at most in its service's addresses and ports.
+// hasSameTarget reports whether other differs at most in what adoptRanges takes.
 func (t *terminator) hasSameTarget(other *wirev1.HostedTerminator) bool {
 	if t.config.Id != other.Id {
 		return false
@@ -102,6 +104,7 @@ func (t *terminator) hasSameTarget(other *wirev1.HostedTerminator) bool {
 	config := t.config.CloneVT()
 	config.Addresses = other.Addresses
 	config.Ports = other.Ports
+	config.ResumeTimeoutMs = other.ResumeTimeoutMs
 	return config.EqualVT(other)
 }
 

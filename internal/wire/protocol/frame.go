@@ -86,6 +86,11 @@ func (h *Header) Ingress() ids.Router {
 	return h.Path.Source()
 }
 
+// IsLocalMessage reports whether the frame is a message between a host and its egress, which involves no ingress.
+func (h *Header) IsLocalMessage() bool {
+	return h.Kind == KindMessage && h.Incarnation == 0 && h.Path.Len() == 1
+}
+
 // Circuit returns the ID of the frame's circuit.
 func (h *Header) Circuit() ids.Circuit {
 	return ids.Circuit{Ingress: h.Ingress(), Incarnation: h.Incarnation, Sequence: h.Sequence}

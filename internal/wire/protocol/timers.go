@@ -28,8 +28,9 @@ const (
 	// KeepaliveGrace is how late a device's keepalive may be before its router disconnects it.
 	KeepaliveGrace = 6 * time.Second
 	// ResumeTimeout is how long after the last sign of a client its host keeps
-	// a stream that has no circuit.
-	ResumeTimeout = 26 * time.Second
+	// a stream that has no circuit, unless Service.resume_timeout_ms extends that, to at most MaxResumeTimeout.
+	ResumeTimeout    = 26 * time.Second
+	MaxResumeTimeout = time.Hour
 
 	// IdleMoveTimeout is the longest wait of an idle stream's resumption for spare capacity at its new ingress. It then competes with new opens.
 	IdleMoveTimeout = 13 * time.Second
@@ -48,3 +49,8 @@ const (
 	// cluster time and signing keys, and between its repetitions of a bind.
 	KeySetRefreshInterval = 4 * time.Minute
 )
+
+// ComputeResumeExtension returns how much longer than by default both ends keep a stream without a circuit.
+func ComputeResumeExtension(resumeTimeoutMs uint32) time.Duration {
+	return max(0, min(time.Duration(resumeTimeoutMs)*time.Millisecond, MaxResumeTimeout)-ResumeTimeout)
+}

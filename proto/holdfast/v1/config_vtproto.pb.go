@@ -306,6 +306,7 @@ func (m *Service) CloneVT() *Service {
 	r.Id = m.Id
 	r.Name = m.Name
 	r.CloseOnSessionExpiry = m.CloseOnSessionExpiry
+	r.ResumeTimeoutMs = m.ResumeTimeoutMs
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1874,6 +1875,9 @@ func (this *Service) EqualVT(that *Service) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ResumeTimeoutMs != that.ResumeTimeoutMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4144,6 +4148,13 @@ func (m *Service) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumeTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTimeoutMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Ports) > 0 {
 		for iNdEx := len(m.Ports) - 1; iNdEx >= 0; iNdEx-- {
@@ -7164,6 +7175,9 @@ func (m *Service) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ResumeTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10192,6 +10206,25 @@ func (m *Service) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Ports = append(m.Ports, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTimeoutMs", wireType)
+			}
+			m.ResumeTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -254,7 +254,7 @@ type isCircuitMessage_Body interface {
 }
 
 type CircuitMessage_Audit struct {
-	// From a listener. Answered by AuditReply.
+	// From a listener. Answered by AuditReply. With incarnation 0 it lists suspended streams, is for the egress, and has no answer.
 	Audit *Audit `protobuf:"bytes,2,opt,name=audit,proto3,oneof"`
 }
 

@@ -2746,15 +2746,16 @@ type HostedTerminator struct {
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The remaining fields are as in the API's Terminator and Service.
-	Target        string   `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	Id            uint32   `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
-	Forward       bool     `protobuf:"varint,5,opt,name=forward,proto3" json:"forward,omitempty"`
-	ProxyProtocol bool     `protobuf:"varint,6,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
-	ServiceName   string   `protobuf:"bytes,7,opt,name=service_name,json=serviceName,proto3" json:"service_name,omitempty"`
-	Addresses     []string `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Ports         []string `protobuf:"bytes,9,rep,name=ports,proto3" json:"ports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Target          string   `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	Id              uint32   `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	Forward         bool     `protobuf:"varint,5,opt,name=forward,proto3" json:"forward,omitempty"`
+	ProxyProtocol   bool     `protobuf:"varint,6,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
+	ServiceName     string   `protobuf:"bytes,7,opt,name=service_name,json=serviceName,proto3" json:"service_name,omitempty"`
+	Addresses       []string `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Ports           []string `protobuf:"bytes,9,rep,name=ports,proto3" json:"ports,omitempty"`
+	ResumeTimeoutMs uint32   `protobuf:"varint,135,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3" json:"resume_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HostedTerminator) Reset() {
@@ -2848,6 +2849,13 @@ func (x *HostedTerminator) GetPorts() []string {
 		return x.Ports
 	}
 	return nil
+}
+
+func (x *HostedTerminator) GetResumeTimeoutMs() uint32 {
+	if x != nil {
+		return x.ResumeTimeoutMs
+	}
+	return 0
 }
 
 type LinkReport struct {
@@ -6672,7 +6680,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\atransit\x18\x04 \x01(\bR\atransit\x12\x12\n" +
 	"\x04dial\x18\x05 \x01(\bR\x04dial\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\x85\x02\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xb2\x02\n" +
 	"\x10HostedTerminator\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x12\n" +
@@ -6683,7 +6691,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0eproxy_protocol\x18\x06 \x01(\bR\rproxyProtocol\x12!\n" +
 	"\fservice_name\x18\a \x01(\tR\vserviceName\x12\x1c\n" +
 	"\taddresses\x18\b \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\t \x03(\tR\x05ports\"S\n" +
+	"\x05ports\x18\t \x03(\tR\x05ports\x12+\n" +
+	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rR\x0fresumeTimeoutMs\"S\n" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x121\n" +

@@ -1042,6 +1042,7 @@ func (m *HostedTerminator) CloneVT() *HostedTerminator {
 	r.Forward = m.Forward
 	r.ProxyProtocol = m.ProxyProtocol
 	r.ServiceName = m.ServiceName
+	r.ResumeTimeoutMs = m.ResumeTimeoutMs
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4439,6 +4440,9 @@ func (this *HostedTerminator) EqualVT(that *HostedTerminator) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ResumeTimeoutMs != that.ResumeTimeoutMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -9184,6 +9188,13 @@ func (m *HostedTerminator) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumeTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTimeoutMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Ports) > 0 {
 		for iNdEx := len(m.Ports) - 1; iNdEx >= 0; iNdEx-- {
@@ -14082,6 +14093,9 @@ func (m *HostedTerminator) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ResumeTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22049,6 +22063,25 @@ func (m *HostedTerminator) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Ports = append(m.Ports, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTimeoutMs", wireType)
+			}
+			m.ResumeTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -111,9 +111,11 @@ type ListenerStatement struct {
 	// When the issuer last proved that its state was current, or 0.
 	CurrentAtMs int64 `protobuf:"varint,60,opt,name=current_at_ms,json=currentAtMs,proto3" json:"current_at_ms,omitempty"`
 	// The public key of the host or the router, which may sign a Successor. v0.4.1 sends none.
-	HostKey       []byte `protobuf:"bytes,180,opt,name=host_key,json=hostKey,proto3" json:"host_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HostKey []byte `protobuf:"bytes,180,opt,name=host_key,json=hostKey,proto3" json:"host_key,omitempty"`
+	// As in the API's Service.
+	ResumeTimeoutMs uint32 `protobuf:"varint,135,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3" json:"resume_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListenerStatement) Reset() {
@@ -223,17 +225,26 @@ func (x *ListenerStatement) GetHostKey() []byte {
 	return nil
 }
 
+func (x *ListenerStatement) GetResumeTimeoutMs() uint32 {
+	if x != nil {
+		return x.ResumeTimeoutMs
+	}
+	return 0
+}
+
 // ServiceStatement, when Signed, holds what the service's hosts enforce. The greatest index wins.
 type ServiceStatement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	Index     uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// At most the issuer's 20-minute mark.
-	ExpiryMs      int64    `protobuf:"varint,3,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
-	Addresses     []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Ports         []string `protobuf:"bytes,5,rep,name=ports,proto3" json:"ports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiryMs  int64    `protobuf:"varint,3,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	Addresses []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Ports     []string `protobuf:"bytes,5,rep,name=ports,proto3" json:"ports,omitempty"`
+	// As in the API's Service.
+	ResumeTimeoutMs uint32 `protobuf:"varint,135,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3" json:"resume_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceStatement) Reset() {
@@ -299,6 +310,13 @@ func (x *ServiceStatement) GetPorts() []string {
 		return x.Ports
 	}
 	return nil
+}
+
+func (x *ServiceStatement) GetResumeTimeoutMs() uint32 {
+	if x != nil {
+		return x.ResumeTimeoutMs
+	}
+	return 0
 }
 
 // AttributeStatement, when Signed, replaces the attributes of the identity's tokens that have a lesser index.
@@ -1339,7 +1357,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\rR\fcontrollerId\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\rR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignatureJ\x04\bs\x10t\"\xea\x02\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignatureJ\x04\bs\x10t\"\x97\x03\n" +
 	"\x11ListenerStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
@@ -1352,14 +1370,16 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12+\n" +
 	"\x11destinations_hash\x18\t \x01(\fR\x10destinationsHash\x12\"\n" +
 	"\rcurrent_at_ms\x18< \x01(\x03R\vcurrentAtMs\x12\x1a\n" +
-	"\bhost_key\x18\xb4\x01 \x01(\fR\ahostKey\"\x98\x01\n" +
+	"\bhost_key\x18\xb4\x01 \x01(\fR\ahostKey\x12+\n" +
+	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rR\x0fresumeTimeoutMs\"\xc5\x01\n" +
 	"\x10ServiceStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
 	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\x05 \x03(\tR\x05ports\"\xb0\x01\n" +
+	"\x05ports\x18\x05 \x03(\tR\x05ports\x12+\n" +
+	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rR\x0fresumeTimeoutMs\"\xb0\x01\n" +
 	"\x12AttributeStatement\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x14\n" +

@@ -61,6 +61,7 @@ func (m *ListenerStatement) CloneVT() *ListenerStatement {
 	r.ExpiryMs = m.ExpiryMs
 	r.Index = m.Index
 	r.CurrentAtMs = m.CurrentAtMs
+	r.ResumeTimeoutMs = m.ResumeTimeoutMs
 	if rhs := m.HandshakeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -95,6 +96,7 @@ func (m *ServiceStatement) CloneVT() *ServiceStatement {
 	r.ServiceId = m.ServiceId
 	r.Index = m.Index
 	r.ExpiryMs = m.ExpiryMs
+	r.ResumeTimeoutMs = m.ResumeTimeoutMs
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -559,6 +561,9 @@ func (this *ListenerStatement) EqualVT(that *ListenerStatement) bool {
 	if this.CurrentAtMs != that.CurrentAtMs {
 		return false
 	}
+	if this.ResumeTimeoutMs != that.ResumeTimeoutMs {
+		return false
+	}
 	if string(this.HostKey) != string(that.HostKey) {
 		return false
 	}
@@ -604,6 +609,9 @@ func (this *ServiceStatement) EqualVT(that *ServiceStatement) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ResumeTimeoutMs != that.ResumeTimeoutMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1231,6 +1239,13 @@ func (m *ListenerStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.ResumeTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTimeoutMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.CurrentAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentAtMs))
 		i--
@@ -1322,6 +1337,13 @@ func (m *ServiceStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumeTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTimeoutMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Ports) > 0 {
 		for iNdEx := len(m.Ports) - 1; iNdEx >= 0; iNdEx-- {
@@ -2400,6 +2422,9 @@ func (m *ListenerStatement) SizeVT() (n int) {
 	if m.CurrentAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentAtMs))
 	}
+	if m.ResumeTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimeoutMs))
+	}
 	l = len(m.HostKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2434,6 +2459,9 @@ func (m *ServiceStatement) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ResumeTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3243,6 +3271,25 @@ func (m *ListenerStatement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTimeoutMs", wireType)
+			}
+			m.ResumeTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HostKey", wireType)
@@ -3457,6 +3504,25 @@ func (m *ServiceStatement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Ports = append(m.Ports, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTimeoutMs", wireType)
+			}
+			m.ResumeTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
