@@ -13,12 +13,6 @@ import (
 
 var manualAckOption sdk.Option = sdkhook.SetManualAck
 
-// relayedConn is a connection of a client with manualAckOption.
-type relayedConn struct{ *sdk.Conn }
-
-// Acknowledge is called by relay.Pipe.
-func (c relayedConn) Acknowledge() { sdkhook.AcknowledgeData(c.Conn) }
-
 // newDialFunc adapts the SDK to package tunnel, which does not import it.
 func newDialFunc(overlay *sdk.Client) tunnel.DialFunc {
 	return func(ctx context.Context, network string, route address.Route) (net.Conn, error) {
@@ -26,7 +20,7 @@ func newDialFunc(overlay *sdk.Client) tunnel.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return relayedConn{conn}, nil
+		return sdkhook.GetEndpointConn(conn), nil
 	}
 }
 
@@ -38,5 +32,5 @@ func (l hostListener) Accept() (relay.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return relayedConn{conn.(*sdk.Conn)}, nil
+	return sdkhook.GetEndpointConn(conn.(*sdk.Conn)), nil
 }

@@ -22,7 +22,7 @@ import (
 const connectTimeout = 5 * time.Second
 
 // Conn is an incoming overlay connection that awaits Confirm or Reject.
-// Pipe also uses its Abort, Acknowledge, CloseWrite, Err and WaitReadable methods if it has them.
+// The relay also uses its Abort, Acknowledge, CloseWrite, Err, TryRead and Watch methods if it has them.
 type Conn interface {
 	net.Conn
 	// Network is "tcp" or "udp". A "udp" Conn keeps datagram boundaries.
@@ -106,45 +106,49 @@ func NewBackend(options Options) (*Backend, error) {
 
 // Serve connects client to its server, confirms it, and relays data until both have ended.
 // Otherwise it rejects client, having delivered nothing. The end of ctx aborts both.
+// It uses the caller's goroutine until client has no more input, and calls done at the end.
 // The result is for logging: both ends have already been told.
-func (b *Backend) Serve(ctx context.Context, client Conn) error {
+func (b *Backend) Serve(ctx context.Context, client Conn, done func(err error)) {
 	stack.GrowTo8KiB()
 	target, err := b.selectTarget(client)
 	if err == nil {
 		err = b.admission.admit(client.PeerName(), target.Address)
 	}
-	if err != nil {
-		return reject(client, err)
+	switch {
+	case err != nil:
+		done(reject(client, err))
+	case target.Network == address.UDP:
+		b.serveFlow(ctx, client, target, done)
+	default:
+		b.serveStream(ctx, client, target, func(heldPort uint16, err error) {
+			b.admission.release(client.PeerName(), target.Address, heldPort)
+			done(err)
+		})
 	}
-	if target.Network == address.UDP {
-		return b.serveFlow(ctx, client, target)
-	}
-	server, err := b.connect(ctx, client, target)
-	if err != nil {
-		b.admission.release(client.PeerName(), target.Address, 0)
-		return reject(client, err)
-	}
-	heldPort, err := b.relay(ctx, client, server, target)
-	b.admission.release(client.PeerName(), target.Address, heldPort)
-	return err
 }
 
 // serveFlow is Serve for an admitted flow of datagrams.
-func (b *Backend) serveFlow(ctx context.Context, client Conn, target address.Target) error {
+func (b *Backend) serveFlow(ctx context.Context, client Conn, target address.Target, done func(err error)) {
 	flow, err := b.openFlow(ctx, client, target)
 	// The table of flows bounds the established ones.
 	b.admission.release(client.PeerName(), target.Address, 0)
 	if err != nil {
-		return reject(client, err)
+		done(reject(client, err))
+		return
 	}
-	defer flow.releaseSocket()
-	defer context.AfterFunc(ctx, flow.close)()
-	defer b.trackForwarding(client, target, flow.getSocket(), flow.close)()
+	stopClosing, untrack := context.AfterFunc(ctx, flow.close), b.trackForwarding(client, target, flow.getSocket(), flow.close)
+	finish := func(err error) {
+		untrack()
+		stopClosing()
+		flow.releaseSocket()
+		done(err)
+	}
 	if err := client.Confirm(); err != nil {
 		Abort(client)
-		return err
+		finish(err)
+		return
 	}
-	return flow.run()
+	flow.start(finish)
 }
 
 // trackForwarding logs a forwarded connection, and calls abort if the service stops covering target before untrack.
@@ -159,46 +163,53 @@ func (b *Backend) trackForwarding(client Conn, target address.Target, server net
 	return b.forwarding.track(target, abort)
 }
 
-// relay serves a TCP client that is connected to server. heldPort is the port that it leaves in TIME_WAIT, or 0.
-func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, target address.Target) (heldPort uint16, err error) {
-	b.establishedCount.Add(1)
-	stopCounting := sync.OnceFunc(func() { b.establishedCount.Add(-1) })
-	defer stopCounting()
-	abort := func() {
-		Abort(server)
-		Abort(client)
+// serveStream is Serve for an admitted TCP client. heldPort is the port that it leaves in TIME_WAIT, or 0.
+func (b *Backend) serveStream(ctx context.Context, client Conn, target address.Target, done func(heldPort uint16, err error)) {
+	server, err := b.connect(ctx, client, target)
+	if err != nil {
+		done(0, reject(client, err))
+		return
 	}
-	clientEnd, serverEnd := &endpoint{conn: client}, &endpoint{conn: server, stopCounting: stopCounting}
+	p := newPipe(client, server)
+	clientEnd, serverEnd := &p.first, &p.second
+	b.establishedCount.Add(1)
+	serverEnd.stopCounting = sync.OnceFunc(func() { b.establishedCount.Add(-1) })
 	var isUndelivered atomic.Bool
-	defer context.AfterFunc(ctx, func() {
+	stopAborting := context.AfterFunc(ctx, func() {
 		isUndelivered.Store(getOutputState(server) == OutputPending && (clientEnd.isComplete.Load() || clientEnd.refusesWrites()))
 		serverEnd.closeIfComplete()
-		abort()
-	})()
-	defer b.trackForwarding(client, target, server, abort)()
+		p.abort()
+	})
+	untrack := b.trackForwarding(client, target, server, p.abort)
+	finish := func(err error) {
+		untrack()
+		stopAborting()
+		serverEnd.stopCounting()
+		if isUndelivered.Load() {
+			err = ErrUndelivered
+		}
+		var heldPort uint16
+		if serverEnd.closesFirst {
+			heldPort = getHeldPort(server)
+		}
+		done(heldPort, err)
+	}
 
 	if b.options.ProxyProtocol {
-		var size int
-		size, err = b.writeProxyHeader(ctx, client, server)
+		size, err := b.writeProxyHeader(ctx, client, server)
+		if err != nil {
+			Abort(server)
+			finish(reject(client, apierror.New(apierror.Rejected, "send the PROXY header: %v", err)))
+			return
+		}
 		serverEnd.writtenSize.Store(uint64(size))
 	}
-	if err != nil {
-		Abort(server)
-		return 0, reject(client, apierror.New(apierror.Rejected, "send the PROXY header: %v", err))
-	}
 	if err := client.Confirm(); err != nil {
-		Abort(server)
-		Abort(client)
-		return 0, err
+		p.abort()
+		finish(err)
+		return
 	}
-	clientEndedFirst, err := runPipe(clientEnd, serverEnd)
-	if isUndelivered.Load() {
-		err = ErrUndelivered
-	}
-	if clientEndedFirst {
-		heldPort = getHeldPort(server)
-	}
-	return heldPort, err
+	p.start(finish)
 }
 
 // ErrUndelivered is the result of Serve if ctx ends after the client has left, and before the server has all of its data.

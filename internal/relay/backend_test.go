@@ -37,6 +37,25 @@ func (c *fakeConn) PeerAttributes() []string { return []string{"scanner", "site-
 func (c *fakeConn) Done() <-chan struct{}    { return c.reset }
 func (c *fakeConn) Confirm() error           { return c.Reject(nil) }
 
+func (c *fakeConn) Watch(notify func(isReset bool)) { watchReset(c.reset, notify) }
+
+// watchReset is Watch for a connection whose reads block. reset may be nil.
+func watchReset(reset <-chan struct{}, notify func(isReset bool)) {
+	if notify(false); reset != nil {
+		go func() {
+			<-reset
+			notify(true)
+		}()
+	}
+}
+
+// runServe returns the result of Serve.
+func runServe(ctx context.Context, backend *Backend, client Conn) error {
+	result := make(chan error, 1)
+	backend.Serve(ctx, client, func(err error) { result <- err })
+	return <-result
+}
+
 func (c *fakeConn) Reject(cause error) error {
 	c.answers <- cause
 	return nil
@@ -55,7 +74,7 @@ func dialBackend(t *testing.T, backend *Backend, incoming *fakeConn) (net.Conn, 
 		}
 	})
 	_ = client.SetDeadline(time.Now().Add(20 * time.Second))
-	serving.Go(func() { _ = backend.Serve(t.Context(), incoming) })
+	serving.Go(func() { _ = runServe(t.Context(), backend, incoming) })
 	return client, <-incoming.answers
 }
 

@@ -22,16 +22,17 @@ var (
 	largeBufferCount atomic.Int64
 )
 
-// readWaiter is a connection that can wait for data without a buffer.
-type readWaiter interface {
-	// WaitReadable returns when Read would not block.
-	WaitReadable() error
+// tryReader is a connection whose TryRead returns syscall.EAGAIN where Read would block.
+type tryReader interface {
+	TryRead(buffer []byte) (int, error)
 }
 
 // readBuffer reads from a connection and, where the connection allows it, holds no memory while it waits.
 type readBuffer struct {
 	// isStream allows a buffer that is too small for a datagram.
 	isStream bool
+	// isNonBlocking makes read return syscall.EAGAIN in place of waiting.
+	isNonBlocking bool
 	// data is nil while no pooled buffer is held.
 	data *[]byte
 }
@@ -42,12 +43,12 @@ func (b *readBuffer) read(conn net.Conn) ([]byte, error) {
 	if data, isSocket, err := b.readSocket(conn); isSocket {
 		return data, err
 	}
-	if waiter, ok := conn.(readWaiter); ok {
-		// Read reports the error, after any data that precedes it.
-		_ = waiter.WaitReadable()
+	read := conn.Read
+	if source, canTry := conn.(tryReader); canTry && b.isNonBlocking {
+		read = source.TryRead
 	}
 	buffer := b.acquire()
-	byteCount, err := conn.Read(buffer)
+	byteCount, err := read(buffer)
 	return buffer[:byteCount], err
 }
 

@@ -10,25 +10,26 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
-// ReadDatagrams calls handle with each datagram of conn until it ends, and returns nil
-// for a clean end. The payload is valid during the call only.
-func ReadDatagrams(conn net.Conn, handle func(payload []byte)) error {
-	var buffer readBuffer
-	defer buffer.release()
+// WatchDatagrams calls handle with each datagram of conn, and handleError with each failure until that returns true. A clean end is a nil error.
+// The payload is valid during the call only. WatchDatagrams does not block.
+func WatchDatagrams(conn net.Conn, handle func(payload []byte), handleError func(err error) (isDone bool)) {
 	_, isSocket := conn.(*net.UDPConn)
-	for {
-		payload, err := buffer.read(conn)
+	input := &reader{conn: conn, handle: func(payload []byte, err error) (isDone bool) {
 		switch {
 		case err == nil:
 			handle(payload)
 		case isSocket && isTransientICMPError(err):
 			clearErrorQueue(conn)
 		case errors.Is(err, io.EOF), errors.Is(err, net.ErrClosed):
-			return nil
+			return handleError(nil)
 		default:
-			return err
+			return handleError(err)
 		}
-	}
+		return false
+	}}
+	// The reader gets to each reset, because no datagram blocks it for long.
+	input.watch(func() {})
+	input.start()
 }
 
 // flowTable holds UDP flows, by caller. A flow has no end, so a new one

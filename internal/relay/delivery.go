@@ -87,5 +87,5 @@ func (e *endpoint) getDeliveryState() deliveryState {
 func (e *endpoint) acknowledgeAndClose() {
 	e.acknowledgeIfDelivered()
 	e.other.acknowledgeIfDelivered()
-	e.conn.Close()
+	closeConn(e.conn)
 }

@@ -28,7 +28,7 @@ func (c *closedUpload) Read(buffer []byte) (int, error)  { return c.data.Read(bu
 func (c *closedUpload) Write([]byte) (int, error)        { return 0, c.Err() }
 func (c *closedUpload) SetWriteDeadline(time.Time) error { return nil }
 func (c *closedUpload) Close() error                     { return nil }
-func (c *closedUpload) Done() <-chan struct{}            { return c.reset }
+func (c *closedUpload) Watch(notify func(isReset bool))  { watchReset(c.reset, notify) }
 func (c *closedUpload) Err() error                       { return syscall.EPIPE }
 
 // connectServer returns both ends of a connection that a Backend has dialed.
@@ -54,7 +54,7 @@ func TestCompleteUploadReachesSlowServerThatSendsStatus(t *testing.T) {
 				close(upload.reset)
 			}
 			result := make(chan error, 1)
-			go func() { result <- Pipe(upload, socket, nil) }()
+			go func() { result <- runPipe(upload, socket) }()
 			for range 5 {
 				_, _ = server.Write([]byte("s"))
 				time.Sleep(drainTimeout / 4)
@@ -77,7 +77,7 @@ func TestPipeKeepsSocketOpenUntilItsQueueIsSent(t *testing.T) {
 	_, _ = socket.(*net.TCPConn).SetWriteBuffer(size), server.SetReadBuffer(size/4)
 	_ = server.CloseWrite()
 	result := make(chan error, 1)
-	go func() { result <- Pipe(&closedUpload{data: strings.NewReader(strings.Repeat("x", size))}, socket, nil) }()
+	go func() { result <- runPipe(&closedUpload{data: strings.NewReader(strings.Repeat("x", size))}, socket) }()
 	for isComplete := false; !isComplete; {
 		isComplete = isFlushing(socket)
 		select {
@@ -110,7 +110,7 @@ func TestResetBeforeEOFIsReadKeepsCompleteUpload(t *testing.T) {
 	const size = 200 << 10
 	socket, server := connectServer(t)
 	upload := &lateResetUpload{closedUpload{data: strings.NewReader(strings.Repeat("x", size)), reset: make(chan struct{})}}
-	go func() { _ = Pipe(upload, socket, nil) }()
+	go func() { _ = runPipe(upload, socket) }()
 	if count, err := io.Copy(io.Discard, server); err != nil || count != size {
 		t.Errorf("Copy = %d, %v; expected %d bytes and EOF", count, err, size)
 	}
@@ -131,12 +131,20 @@ func TestStopReportsUploadAndLeavesItToKernel(t *testing.T) {
 			})
 		}
 	}()
-	if _, err := new(Backend).relay(ctx, upload, socket, address.Target{Network: address.TCP}); !errors.Is(err, ErrUndelivered) {
+	if err := serveThrough(ctx, upload, socket); !errors.Is(err, ErrUndelivered) {
 		t.Errorf("relay = %v, expected ErrUndelivered", err)
 	}
 	if count, err := io.Copy(io.Discard, server); err != nil || count != size {
 		t.Errorf("Copy = %d, %v; expected %d bytes and EOF", count, err, size)
 	}
+}
+
+// serveThrough returns the result of a Backend that connects client to socket.
+func serveThrough(ctx context.Context, client Conn, socket net.Conn) error {
+	result := make(chan error, 1)
+	backend := &Backend{options: Options{Dial: func(context.Context, string, string) (net.Conn, error) { return socket, nil }}}
+	backend.serveStream(ctx, client, address.Target{Network: address.TCP}, func(_ uint16, err error) { result <- err })
+	return <-result
 }
 
 // manualUpload is an upload that records whether Acknowledge has confirmed it.
@@ -160,7 +168,7 @@ func TestUploadIsAcknowledgedOnlyOnceServerHasIt(t *testing.T) {
 			_, _ = socket.(*net.TCPConn).SetWriteBuffer(size), server.SetReadBuffer(size/4)
 			_ = server.CloseWrite()
 			upload, result := newManualUpload(size), make(chan error, 1)
-			go func() { result <- Pipe(upload, socket, nil) }()
+			go func() { result <- runPipe(upload, socket) }()
 			for !isFlushing(socket) {
 				time.Sleep(time.Millisecond)
 			}
@@ -185,7 +193,7 @@ func TestStopDoesNotAcknowledgeUploadThatItCuts(t *testing.T) {
 	_, _ = socket.(*net.TCPConn).SetWriteBuffer(64<<10), server.SetReadBuffer(64<<10)
 	ctx, stop := context.WithTimeout(t.Context(), watchDelay)
 	defer stop()
-	_, _ = new(Backend).relay(ctx, upload, socket, address.Target{Network: address.TCP})
+	_ = serveThrough(ctx, upload, socket)
 	if count, err := io.Copy(io.Discard, server); !errors.Is(err, syscall.ECONNRESET) || upload.isAcknowledged.Load() {
 		t.Errorf("Copy = %d, %v, is_acknowledged=%t; expected a reset and no acknowledgment", count, err, upload.isAcknowledged.Load())
 	}
@@ -193,7 +201,7 @@ func TestStopDoesNotAcknowledgeUploadThatItCuts(t *testing.T) {
 
 func TestServerThatOnlyWritesToClosedClientIsReset(t *testing.T) {
 	socket, server := connectServer(t)
-	go func() { _ = Pipe(&closedUpload{data: strings.NewReader(strings.Repeat("x", 8<<20))}, socket, nil) }()
+	go func() { _ = runPipe(&closedUpload{data: strings.NewReader(strings.Repeat("x", 8<<20))}, socket) }()
 	requireWritesFail(t, server)
 }
 
@@ -250,7 +258,7 @@ func TestServerThatSendsLearnsOfVanishedClient(t *testing.T) {
 	t.Parallel()
 	client, _ := connectServer(t)
 	socket, server := connectServer(t)
-	go func() { _ = Pipe(vanishedConn{client}, socket, nil) }()
+	go func() { _ = runPipe(vanishedConn{client}, socket) }()
 	_, _ = server.Write([]byte("heartbeat"))
 	if _, err := io.ReadAll(server); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("ReadAll error = %v, expected ECONNRESET", err)
@@ -281,7 +289,7 @@ func TestConnectionThatServerClosedDoesNotSkipHealthCheck(t *testing.T) {
 		*fakeConn
 		halfCloser
 	}{&fakeConn{Conn: socket, network: "tcp", answers: make(chan error, 1)}, socket.(halfCloser)}
-	go func() { _ = backend.Serve(t.Context(), incoming) }()
+	go func() { _ = runServe(t.Context(), backend, incoming) }()
 	mustSucceed(listener.Accept()).Close()
 	listener.Close()
 	mustSucceed(io.ReadAll(client))

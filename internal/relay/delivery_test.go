@@ -34,7 +34,7 @@ func startSocketPipe(t *testing.T) (stream *recordingStream, streamPeer net.Conn
 	stream.Conn, streamPeer = net.Pipe()
 	t.Cleanup(func() { _, _ = streamPeer.Close(), socketPeer.Close() })
 	result = make(chan error, 1)
-	go func() { result <- Pipe(stream, socket, nil) }()
+	go func() { result <- runPipe(stream, socket) }()
 	return stream, streamPeer, socket, socketPeer, result
 }
 

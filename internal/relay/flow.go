@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -55,14 +54,14 @@ type datagramFlow struct {
 	failure error
 	// origin is set during a trial, in which socket carries one datagram to another server and origin carries the rest.
 	origin *trialOrigin
+	// endDirection is set from start until the server's direction has ended.
+	endDirection func(err error)
 	attempt
 }
 
 // trialOrigin is the server that a flow doubts only for its silence. Its reply ends the trial.
 type trialOrigin struct {
 	socket net.Conn
-	// isWatched is set once awaitOriginReply has taken socket over from copyReplies.
-	isWatched bool
 	attempt
 	// sent holds the first maxRetainedSize bytes that socket has carried in the trial, for a server that replies.
 	sent     [][]byte
@@ -162,7 +161,6 @@ func (f *datagramFlow) connectAny(servers []netip.AddrPort) error {
 func (f *datagramFlow) connect(server netip.AddrPort) error {
 	if origin := f.origin; origin != nil && origin.server == server {
 		f.origin = nil
-		_ = origin.socket.SetReadDeadline(time.Time{})
 		f.replaceSocket(origin.socket, origin.attempt)
 		return nil
 	}
@@ -182,21 +180,20 @@ func (f *datagramFlow) connect(server netip.AddrPort) error {
 	}
 	enableICMPErrors(socket)
 	f.replaceSocket(socket, attempt{server: server, header: header})
+	if f.endDirection != nil {
+		f.watchReplies(socket)
+	}
 	return nil
 }
 
-// replaceSocket makes copyReplies leave the previous socket, which it closes unless that is the origin's.
+// replaceSocket closes the previous socket, unless that is the origin's.
 func (f *datagramFlow) replaceSocket(socket net.Conn, next attempt) {
 	f.attempt = next
-	switch previous := f.socket.Swap(&socket); {
-	case previous == nil:
-	case f.origin != nil && *previous == f.origin.socket:
-		_ = (*previous).SetReadDeadline(time.Now())
-	default:
+	if previous := f.socket.Swap(&socket); previous != nil && !f.isOriginSocket(*previous) {
 		f.closeSocket(*previous)
 	}
 	if f.ctx.Err() != nil {
-		socket.Close()
+		closeConn(socket)
 	}
 }
 
@@ -216,17 +213,17 @@ func (f *datagramFlow) openSocket(server netip.AddrPort) (net.Conn, error) {
 func (f *datagramFlow) getSocket() net.Conn { return *f.socket.Load() }
 
 func (f *datagramFlow) closeSocket(socket net.Conn) {
-	socket.Close()
+	closeConn(socket)
 	f.backend.flows.releasePort(socket)
 }
 
 // close ends the flow. It is idempotent, and safe for concurrent use.
 func (f *datagramFlow) close() {
 	f.cancel()
-	f.getSocket().Close()
+	closeConn(f.getSocket())
 }
 
-// releaseSocket must follow openFlow, and run if that was called.
+// releaseSocket must follow openFlow, and the end of a flow that was started.
 func (f *datagramFlow) releaseSocket() {
 	f.cancel()
 	f.mutex.Lock()
@@ -235,47 +232,68 @@ func (f *datagramFlow) releaseSocket() {
 	f.closeSocket(f.getSocket())
 }
 
-// run copies datagrams both ways until either end has ended. A failed write is a lost datagram.
+// start copies datagrams both ways until either end has ended, and then calls done. A failed write is a lost datagram.
 // Only an unreachable target aborts the client, which tells it so.
-func (f *datagramFlow) run() error {
-	f.backend.flows.add(f)
-	defer f.backend.flows.remove(f)
-	replyResult := make(chan error, 1)
-	go func() {
-		defer f.client.Close()
-		replyResult <- f.copyReplies()
-	}()
-	err := ReadDatagrams(f.client, f.send)
-	f.close()
-	return errors.Join(err, <-replyResult)
-}
-
-// copyReplies follows the flow from each socket to the next.
-func (f *datagramFlow) copyReplies() error {
-	for {
-		socket := f.selectReplySocket()
-		err := ReadDatagrams(socket, func(payload []byte) {
-			f.recordReply(socket)
-			_, _ = f.client.Write(payload)
-		})
-		f.mutex.Lock()
-		// A trial may have begun and ended since the deadline passed.
-		isHandled := socket != f.getSocket() || errors.Is(err, os.ErrDeadlineExceeded) || f.handleICMPError(err)
-		failure := f.failure
-		f.mutex.Unlock()
-		if failure != nil {
-			Abort(f.client)
-			return failure
-		}
-		if !isHandled {
-			return err
+func (f *datagramFlow) start(done func(err error)) {
+	var (
+		endedCount              atomic.Int32
+		clientError, replyError error
+	)
+	endDirection := func(result *error, err error) {
+		if *result = err; endedCount.Add(1) == 2 {
+			f.backend.flows.remove(f)
+			done(errors.Join(clientError, replyError))
 		}
 	}
+	f.backend.flows.add(f)
+	f.mutex.Lock()
+	f.endDirection = func(err error) { endDirection(&replyError, err) }
+	f.watchReplies(f.getSocket())
+	f.mutex.Unlock()
+	WatchDatagrams(f.client, f.send, func(err error) (isDone bool) {
+		f.close()
+		endDirection(&clientError, err)
+		return true
+	})
 }
 
+// watchReplies relays the datagrams of socket until that is closed.
+func (f *datagramFlow) watchReplies(socket net.Conn) {
+	WatchDatagrams(socket, func(payload []byte) {
+		f.recordReply(socket)
+		_, _ = f.client.Write(payload)
+	}, func(err error) (isDone bool) { return f.handleReplyError(socket, err) })
+}
+
+// handleReplyError ends the flow if socket is its present one, unless err is an ICMP error. err is nil once socket is closed.
+func (f *datagramFlow) handleReplyError(socket net.Conn, err error) (isDone bool) {
+	f.mutex.Lock()
+	if socket != f.getSocket() || f.endDirection == nil {
+		defer f.mutex.Unlock()
+		return f.handleOriginError(socket, err)
+	}
+	if f.handleICMPError(err) {
+		f.mutex.Unlock()
+		return false
+	}
+	endDirection, failure := f.endDirection, f.failure
+	f.endDirection = nil
+	f.mutex.Unlock()
+	if failure != nil {
+		Abort(f.client)
+	}
+	f.client.Close()
+	endDirection(cmp.Or(failure, err))
+	return true
+}
+
+// recordReply returns the flow to socket if that is the origin's. Otherwise only the client's next datagram would end the trial.
 func (f *datagramFlow) recordReply(socket net.Conn) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.isOriginSocket(socket) {
+		_ = f.connect(f.origin.server)
+	}
 	if socket != f.getSocket() {
 		return
 	}

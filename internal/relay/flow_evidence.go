@@ -7,9 +7,11 @@ import (
 	"time"
 )
 
+func isUnreachable(err error) bool { return isPortUnreachable(err) || isHostUnreachable(err) }
+
 // handleICMPError reports false if err is none. Otherwise it may move the flow to another server, or fail it.
 func (f *datagramFlow) handleICMPError(err error) bool {
-	if !isPortUnreachable(err) && !isHostUnreachable(err) {
+	if !isUnreachable(err) {
 		return false
 	}
 	clearErrorQueue(f.getSocket())
@@ -112,36 +114,22 @@ func (f *datagramFlow) writeToOrigin(payload []byte) bool {
 	return true
 }
 
-// selectReplySocket returns the socket that copyReplies reads next. In a trial another goroutine reads the origin's.
-func (f *datagramFlow) selectReplySocket() net.Conn {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if origin := f.origin; origin != nil && !origin.isWatched {
-		origin.isWatched = true
-		_ = origin.socket.SetReadDeadline(time.Time{})
-		go f.awaitOriginReply(origin.socket)
-	}
-	return f.getSocket()
+func (f *datagramFlow) isOriginSocket(socket net.Conn) bool {
+	return f.origin != nil && f.origin.socket == socket
 }
 
-// awaitOriginReply relays one datagram of socket, and returns the flow to socket if that is still the origin's.
-// Otherwise only the client's next datagram would end the trial.
-func (f *datagramFlow) awaitOriginReply(socket net.Conn) {
-	var buffer readBuffer
-	defer buffer.release()
-	payload, err := buffer.read(socket)
-	if err != nil {
+// handleOriginError takes the failure of a socket that the flow has left, and reports false if a trial may still return to it.
+func (f *datagramFlow) handleOriginError(socket net.Conn, err error) (isDone bool) {
+	if !f.isOriginSocket(socket) {
+		return true
+	}
+	if isUnreachable(err) {
 		// The next datagram repeats an ICMP error.
 		clearErrorQueue(socket)
-		return
+		return false
 	}
-	f.mutex.Lock()
-	if origin := f.origin; origin != nil && origin.socket == socket {
-		_ = f.connect(origin.server)
-	}
-	f.mutex.Unlock()
-	f.recordReply(socket)
-	_, _ = f.client.Write(payload)
+	f.closeOrigin()
+	return true
 }
 
 func (f *datagramFlow) closeOrigin() {

@@ -148,7 +148,7 @@ func TestOnlyClosedPortAbortsFlow(t *testing.T) {
 				stop()
 			}
 		}()
-		_ = backend.Serve(ctx, incoming)
+		_ = runServe(ctx, backend, incoming)
 		if incoming.isAborted.Load() != isPortClosed {
 			t.Errorf("aborted=%t with a closed port=%t", incoming.isAborted.Load(), isPortClosed)
 		}
@@ -229,7 +229,7 @@ func TestForwardingConnectsOnlyToCoveredMachines(t *testing.T) {
 		}})
 		client, near := net.Pipe()
 		client.Close()
-		err := backend.Serve(ctx, &fakeConn{Conn: near, network: "udp", destination: testCase.destination, answers: make(chan error, 1)})
+		err := runServe(ctx, backend, &fakeConn{Conn: near, network: "udp", destination: testCase.destination, answers: make(chan error, 1)})
 		if errors.Is(err, ErrNotServed) == testCase.isServed {
 			t.Errorf("%+v: Serve = %v", testCase, err)
 		}

@@ -2,13 +2,15 @@ package relay
 
 import (
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// PeerTimeout is the silence after which a TCP peer has vanished, if it has also left KeepAlive.Count transmissions unanswered.
 	PeerTimeout = 25 * time.Second
-	// checkInterval separates the checks of a Pipe that has unacknowledged data, is blocked or is half-closed.
+	// checkInterval separates the checks of a pipe that has unacknowledged data, is blocked or is half-closed.
 	checkInterval = 2 * time.Second
 	// defaultMaxBackoff is the kernel's own bound on the time between two retransmissions or window probes.
 	defaultMaxBackoff = 2 * time.Minute
@@ -39,49 +41,61 @@ func getOutputState(conn net.Conn) OutputState {
 	return OutputIdle
 }
 
-// pipeMonitor finds the failures that neither direction of a Pipe sees, because it has ended or is blocked on the other connection.
+// pipeMonitor finds the failures that neither direction of a pipe sees, because it has ended or is blocked on the other connection.
+// Its timer does not run while the pipe is idle and open in both directions.
 type pipeMonitor struct {
-	first, second *endpoint
-	checkRequests chan struct{}
+	startedAt        time.Time
+	timer            *time.Timer
+	isCheckRequested atomic.Bool
+	// mutex is held during each check, and guards isStopped. It precedes every other lock of the pipe.
+	mutex     sync.Mutex
+	isStopped bool
 }
 
-func newPipeMonitor(first, second *endpoint) *pipeMonitor {
-	monitor := &pipeMonitor{first: first, second: second, checkRequests: make(chan struct{}, 1)}
-	first.checkRequests, second.checkRequests = monitor.checkRequests, monitor.checkRequests
-	return monitor
+func (m *pipeMonitor) start(first, second *endpoint) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.startedAt = time.Now()
+	m.isCheckRequested.Store(true)
+	m.timer = time.AfterFunc(checkInterval, func() {
+		m.runUnlessStopped(func() {
+			m.isCheckRequested.Store(false)
+			checkEndpoint(first, second)
+			checkEndpoint(second, first)
+		})
+	})
 }
 
-// run returns when stopped is closed. It holds no timer while the Pipe is idle and open in both directions.
-func (m *pipeMonitor) run(stopped <-chan struct{}) {
-	firstReset, secondReset := getResetChannel(m.first.conn), getResetChannel(m.second.conn)
-	requests := m.checkRequests
-	var timer <-chan time.Time
-	for {
-		select {
-		case <-stopped:
-			return
-		case <-firstReset:
-			firstReset = nil
-			propagateFailure(m.first, m.second, getResetCause(m.first.conn))
-		case <-secondReset:
-			secondReset = nil
-			propagateFailure(m.second, m.first, getResetCause(m.second.conn))
-		case <-requests:
-			requests, timer = nil, time.After(checkInterval)
-		case <-timer:
-			requests, timer = m.checkRequests, nil
-			checkEndpoint(m.first, m.second)
-			checkEndpoint(m.second, m.first)
-		}
+// stop waits for a check in progress.
+func (m *pipeMonitor) stop() {
+	m.runUnlessStopped(func() {
+		m.isStopped = true
+		m.timer.Stop()
+	})
+}
+
+func (m *pipeMonitor) runUnlessStopped(action func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isStopped {
+		action()
 	}
 }
 
-// getResetChannel returns nil if conn has none.
-func getResetChannel(conn net.Conn) <-chan struct{} {
-	if notifier, ok := conn.(resetNotifier); ok {
-		return notifier.Done()
+// requestCheck causes a check within checkInterval.
+func (m *pipeMonitor) requestCheck() {
+	if !m.isCheckRequested.Load() && !m.isCheckRequested.Swap(true) {
+		m.timer.Reset(checkInterval)
 	}
-	return nil
+}
+
+// reportReset does not block. A new pipe first gets watchDelay to pass on the data that has preceded the reset.
+func (e *endpoint) reportReset() {
+	if m := &e.pipe.monitor; !e.isReset.Swap(true) {
+		time.AfterFunc(watchDelay-time.Since(m.startedAt), func() {
+			m.runUnlessStopped(func() { propagateFailure(e, e.other, getResetCause(e.conn)) })
+		})
+	}
 }
 
 // getResetCause returns nil if conn does not tell.

@@ -3,6 +3,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -11,8 +12,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/wirrin-logistics/holdfast/internal/system/stack"
 )
 
 // drainTimeout bounds each write of the incomplete data that a connection sent before it was reset.
@@ -22,49 +21,77 @@ const drainTimeout = 2 * time.Second
 // maxDiscardedSize bounds what a connection may send to a closed peer while it reads none of that peer's data.
 const maxDiscardedSize = 16 << 20
 
-// watchDelay is how long a connect or a pipe runs before a goroutine watches for its client's reset. Most end sooner.
+// watchDelay is how long a connect or a pipe runs before it acts on its client's reset. Most end sooner.
 const watchDelay = 100 * time.Millisecond
 
 // KeepAlive detects a vanished TCP peer after 25 s.
 var KeepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3}
 
-// resetNotifier is a connection whose Done channel is closed when it is reset.
-type resetNotifier interface{ Done() <-chan struct{} }
-
-// Pipe copies data in both directions until both have ended, then closes a and b.
+// StartPipe copies data in both directions until both have ended, then closes a and b, and calls done.
+// It uses the caller's goroutine until a has no more input.
 //
-// EOF on one connection becomes a half-close of the other. A read error or a reset
+// EOF on one connection becomes a half-close of the other. A read error, a reset or the end of ctx
 // aborts both, so that an application never mistakes a truncated stream for a
-// complete one. Pipe returns nil only if both directions ended with EOF.
+// complete one. done gets nil only if both directions ended with EOF.
 // A stream that has arrived with its EOF is delivered whole, even if its sender then closes or is reset.
-// Pipe calls the Acknowledge method of a connection that has one only once the other's peer has received the data.
-// Pipe calls touch, unless that is nil, whenever data passes.
-func Pipe(a, b net.Conn, touch func()) error {
-	_, err := runPipe(&endpoint{conn: a, touch: touch}, &endpoint{conn: b, touch: touch})
-	return err
+// The pipe calls the Acknowledge method of a connection that has one only once the other's peer has received the data.
+// It calls touch, unless that is nil, whenever data passes.
+func StartPipe(ctx context.Context, a, b net.Conn, touch func(), done func(err error)) {
+	SetResetOnClose(a, true)
+	SetResetOnClose(b, true)
+	p := newPipe(a, b)
+	p.touch = touch
+	stopAborting := context.AfterFunc(ctx, p.abort)
+	p.start(func(err error) {
+		stopAborting()
+		done(err)
+	})
 }
 
-// runPipe is Pipe that also reports whether the first direction to end was the one from first, with EOF.
-func runPipe(first, second *endpoint) (firstEndedFirst bool, err error) {
-	first.other, second.other = second, first
-	SetResetOnClose(first.conn, true)
-	SetResetOnClose(second.conn, true)
-	monitor := newPipeMonitor(first, second)
-	stopWatching := watchLater(monitor.run)
-	result := make(chan error, 1)
-	go func() {
-		stack.GrowTo8KiB()
-		result <- copyUntilEOF(first, second)
-	}()
-	err = errors.Join(copyUntilEOF(second, first), <-result)
+// pipe joins two connections. While neither has input it has no goroutine, timer or buffer.
+type pipe struct {
+	first, second endpoint
+	touch         func()
+	monitor       pipeMonitor
+	// endedCount counts the directions that have ended. The second calls done.
+	endedCount atomic.Int32
+	done       func(err error)
+}
+
+// newPipe requires that SetResetOnClose is in effect for both connections.
+func newPipe(first, second net.Conn) *pipe {
+	p := new(pipe)
+	p.first.attach(p, first, &p.second)
+	p.second.attach(p, second, &p.first)
+	return p
+}
+
+func (p *pipe) start(done func(err error)) {
+	p.done = done
+	p.monitor.start(&p.first, &p.second)
+	p.first.input.watch(p.first.reportReset)
+	p.second.input.watch(p.second.reportReset)
+	p.second.input.start()
+	p.first.input.run()
+}
+
+func (p *pipe) abort() {
+	Abort(p.second.conn)
+	Abort(p.first.conn)
+}
+
+func (p *pipe) endDirection() {
+	if p.endedCount.Add(1) < 2 {
+		return
+	}
 	// The kernel gives up on a closed socket whose peer does not read for some minutes.
-	for isFlushing(first.conn) || isFlushing(second.conn) {
+	for isFlushing(p.first.conn) || isFlushing(p.second.conn) {
 		time.Sleep(watchDelay)
 	}
-	stopWatching()
-	first.close()
-	second.close()
-	return second.closesFirst, err
+	p.monitor.stop()
+	p.first.close()
+	p.second.close()
+	p.done(errors.Join(p.first.copyError, p.second.copyError))
 }
 
 // watchLater calls watch on a goroutine after watchDelay. stop closes the channel of a watch that has begun, and waits for its return.
@@ -95,7 +122,7 @@ func Abort(conn net.Conn) {
 	} else {
 		SetResetOnClose(conn, true)
 	}
-	conn.Close()
+	closeConn(conn)
 }
 
 // SetResetOnClose selects whether closing a TCP socket sends RST and discards
@@ -111,16 +138,19 @@ func SetResetOnClose(conn net.Conn, enabled bool) {
 	}
 }
 
-// endpoint is one connection of a Pipe.
+// endpoint is one connection of a pipe.
 type endpoint struct {
-	conn  net.Conn
-	touch func()
-	// other is the Pipe's other endpoint.
+	conn net.Conn
+	pipe *pipe
+	// other is the pipe's other endpoint.
 	other *endpoint
+	// input passes the data of conn to other. copyError is what has ended that, or nil.
+	input     reader
+	copyError error
+	// isReset is set once conn has reported a reset.
+	isReset atomic.Bool
 	// stopCounting, if set, is called whenever conn is no evidence of a live peer: it has ended, or a stalled write would hide its end.
 	stopCounting func()
-	// checkRequests wakes the pipeMonitor.
-	checkRequests chan<- struct{}
 	// isDraining is set once the other connection was reset before its EOF.
 	isDraining atomic.Bool
 	// isClosing is set once the other connection accepts no more data, although its own is intact.
@@ -153,41 +183,53 @@ type endpoint struct {
 	writeError error
 }
 
-// copyUntilEOF does not abort after a write error, because the opposite
-// direction may still hold a reply that destination sent before it closed.
-func copyUntilEOF(destination, source *endpoint) error {
-	buffer := readBuffer{isStream: true}
-	defer buffer.release()
-	for {
-		data, err := buffer.read(source.conn)
-		if len(data) > 0 {
-			if err := destination.write(data); err != nil {
-				if destination.isInputIntact(err) || destination.mayHideFin() {
-					source.startClosing()
-					source.discardInput(&buffer)
-				} else {
-					source.startDraining()
-				}
-				return err
-			}
+func (e *endpoint) attach(owner *pipe, conn net.Conn, other *endpoint) {
+	e.pipe, e.conn, e.other = owner, conn, other
+	e.input.conn, e.input.buffer.isStream = conn, true
+	e.input.handle = func(data []byte, err error) (isDone bool) {
+		if e.copyError == nil {
+			isDone = e.copyInput(data, err)
+		} else {
+			isDone = e.discardInput(data, err)
 		}
-		if errors.Is(err, io.EOF) {
-			if err = source.checkEOF(); err == nil {
-				source.recordEOF()
-				destination.recordDeliveryBeforeFin()
-				err = destination.completeOutput()
-				destination.awaitDelivery()
-				return err
-			}
+		if isDone {
+			e.pipe.endDirection()
 		}
-		if err != nil {
-			Abort(destination.conn)
-			if !source.isClosed.Load() {
-				Abort(source.conn)
+		return isDone
+	}
+}
+
+// copyInput takes the result of a read. It does not abort after a write error, because
+// the opposite direction may still hold a reply that the destination sent before it closed.
+func (e *endpoint) copyInput(data []byte, err error) (isDone bool) {
+	destination := e.other
+	if len(data) > 0 {
+		if e.copyError = destination.write(data); e.copyError != nil {
+			if destination.isInputIntact(e.copyError) || destination.mayHideFin() {
+				e.startClosing()
+				return false
 			}
-			return err
+			e.startDraining()
+			return true
 		}
 	}
+	if errors.Is(err, io.EOF) {
+		if err = e.checkEOF(); err == nil {
+			e.input.buffer.release()
+			e.recordEOF()
+			destination.recordDeliveryBeforeFin()
+			e.copyError = destination.completeOutput()
+			destination.awaitDelivery()
+			return true
+		}
+	}
+	if e.copyError = err; err != nil {
+		Abort(destination.conn)
+		if !e.isClosed.Load() {
+			Abort(e.conn)
+		}
+	}
+	return err != nil
 }
 
 // isInputIntact reports whether the input of conn can still end in EOF after failure.
@@ -224,12 +266,7 @@ func (e *endpoint) completeOutput() error {
 	return err
 }
 
-func (e *endpoint) requestCheck() {
-	select {
-	case e.checkRequests <- struct{}{}:
-	default:
-	}
-}
+func (e *endpoint) requestCheck() { e.pipe.monitor.requestCheck() }
 
 func (e *endpoint) startClosing() {
 	e.isClosing.Store(true)
@@ -263,21 +300,19 @@ func (e *endpoint) closeIfComplete() {
 	if e.isComplete.Load() && getOutputState(e.conn) == OutputPending {
 		setMaxBackoff(e.conn, defaultMaxBackoff)
 		e.isClosed.Store(true)
-		e.conn.Close()
+		closeConn(e.conn)
 	}
 }
 
-// discardInput reads until conn ends or is closed, so that a peer that writes before it reads is not blocked.
-func (e *endpoint) discardInput(buffer *readBuffer) {
-	for {
-		data, err := buffer.read(e.conn)
-		if err != nil {
-			return
-		}
-		if e.closeIfDelivered(); e.discardedSize.Add(int64(len(data))) > maxDiscardedSize && !e.isClosed.Load() {
-			Abort(e.conn)
-		}
+// discardInput takes the reads until conn ends or is closed, so that a peer that writes before it reads is not blocked.
+func (e *endpoint) discardInput(data []byte, err error) (isDone bool) {
+	if err != nil {
+		return true
 	}
+	if e.closeIfDelivered(); e.discardedSize.Add(int64(len(data))) > maxDiscardedSize && !e.isClosed.Load() {
+		Abort(e.conn)
+	}
+	return false
 }
 
 func (e *endpoint) startDraining() {
@@ -287,8 +322,8 @@ func (e *endpoint) startDraining() {
 
 func (e *endpoint) write(data []byte) error {
 	e.hasUnwrittenData.Store(true)
-	if e.touch != nil {
-		e.touch()
+	if touch := e.pipe.touch; touch != nil {
+		touch()
 	}
 	if e.isDraining.Load() {
 		e.startDraining()

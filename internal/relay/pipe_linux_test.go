@@ -15,11 +15,7 @@ func TestTimeoutConsumedByWriteIsNotEOF(t *testing.T) {
 	_ = mustSucceed(socket.SyscallConn()).Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 100)
 	})
-	source := &endpoint{conn: socket}
-	for source.write(make([]byte, 1<<20)) == nil {
-	}
-	destination := &endpoint{conn: dialListener(t, listener)}
-	if err := copyUntilEOF(destination, source); !errors.Is(err, syscall.ETIMEDOUT) {
-		t.Errorf("copyUntilEOF = %v, expected ETIMEDOUT", err)
+	if err := copyAfterFailedWrite(socket, dialListener(t, listener), make([]byte, 1<<20)); !errors.Is(err, syscall.ETIMEDOUT) {
+		t.Errorf("error = %v, expected ETIMEDOUT", err)
 	}
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -46,7 +47,7 @@ func startPipe(t *testing.T) (client, server *net.TCPConn, result <-chan error) 
 		inner[index] = conn
 	}
 	results := make(chan error, 1)
-	go func() { results <- Pipe(inner[0], inner[1], nil) }()
+	go func() { results <- runPipe(inner[0], inner[1]) }()
 	return outer[0], outer[1], results
 }
 
@@ -94,19 +95,34 @@ func TestPipePropagatesReset(t *testing.T) {
 	}
 }
 
+// runPipe returns the result of StartPipe.
+func runPipe(a, b net.Conn) error {
+	result := make(chan error, 1)
+	StartPipe(context.Background(), a, b, nil, func(err error) { result <- err })
+	return <-result
+}
+
+// copyAfterFailedWrite writes data to socket until that fails, and returns what then ends the copying of its input to destination.
+func copyAfterFailedWrite(socket, destination net.Conn, data []byte) error {
+	p := newPipe(socket, destination)
+	p.monitor.start(&p.first, &p.second)
+	p.monitor.stop()
+	for p.first.write(data) == nil {
+	}
+	p.first.input.run()
+	return p.first.copyError
+}
+
 func TestResetConsumedByWriteIsNotEOF(t *testing.T) {
 	listener := listenLoopback(t)
-	source := &endpoint{conn: dialListener(t, listener)}
+	socket := dialListener(t, listener)
 	peer, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
 	Abort(peer)
-	for source.write([]byte{0}) == nil {
-	}
-	destination := &endpoint{conn: dialListener(t, listener)}
-	if err := copyUntilEOF(destination, source); !errors.Is(err, syscall.ECONNRESET) {
-		t.Errorf("copyUntilEOF = %v, expected ECONNRESET", err)
+	if err := copyAfterFailedWrite(socket, dialListener(t, listener), []byte{0}); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("error = %v, expected ECONNRESET", err)
 	}
 }
 

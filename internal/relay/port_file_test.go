@@ -122,8 +122,13 @@ func requireNoLateReply(t *testing.T, backend *Backend, server net.PacketConn, e
 	for range len(earlierPorts) {
 		flows = append(flows, mustSucceed(dialBackend(t, backend, &fakeConn{network: "udp", caller: "second"})))
 	}
-	for port := range earlierPorts {
-		mustSucceed(server.WriteTo([]byte("late"), &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}))
+	// Any other port may by now be that of another test's server.
+	for _, leases := range []*portLeases{backend.flows.ports, backend.flows.reservedPorts} {
+		for socket := range leases.bySocket {
+			if earlierPorts[socket.LocalAddr().(*net.UDPAddr).Port] {
+				mustSucceed(server.WriteTo([]byte("late"), socket.LocalAddr()))
+			}
+		}
 	}
 	buffer := make([]byte, 16)
 	for _, flow := range flows {

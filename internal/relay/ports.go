@@ -160,7 +160,7 @@ func (p *portLeases) selectFile(file *PortFile) *PortFile {
 // reopenSocket ends the flow of lease, and returns a new socket with its addresses, or nil.
 func reopenSocket(lease *portLease) *net.UDPConn {
 	if lease.socket != nil {
-		lease.socket.Close()
+		closeConn(lease.socket)
 	}
 	socket, _ := net.DialUDP("udp", net.UDPAddrFromAddrPort(lease.local), net.UDPAddrFromAddrPort(lease.server))
 	return socket

@@ -17,7 +17,7 @@ func collectSourcePorts(t *testing.T, backend *Backend, server net.PacketConn, c
 			_, _ = client.Write([]byte("request"))
 			client.Close()
 		}()
-		if err := backend.Serve(context.Background(), &fakeConn{Conn: near, network: "udp", caller: caller, answers: make(chan error, 1)}); err != nil {
+		if err := runServe(context.Background(), backend, &fakeConn{Conn: near, network: "udp", caller: caller, answers: make(chan error, 1)}); err != nil {
 			t.Fatalf("Serve = %v for caller=%s", err, caller)
 		}
 		_ = server.SetDeadline(time.Now().Add(20 * time.Second))

@@ -58,7 +58,7 @@ func TestLargeProxyHeaderIsCutOnlyForServerThatNeedsOneSegment(t *testing.T) {
 			client, near := net.Pipe()
 			client.Close()
 			backend := mustSucceed(NewBackend(Options{Service: "wms", Target: listener.Addr().String(), ProxyProtocol: true}))
-			_ = backend.Serve(t.Context(), privilegedConn{&fakeConn{Conn: near, network: "tcp", caller: "laptop", answers: make(chan error, 1)}})
+			_ = runServe(t.Context(), backend, privilegedConn{&fakeConn{Conn: near, network: "tcp", caller: "laptop", answers: make(chan error, 1)}})
 			if len(headers) == 0 {
 				t.Fatal("the server got no complete header")
 			}

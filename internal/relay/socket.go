@@ -9,7 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
-// ListenTCP returns a listener whose connections are prepared for Pipe.
+// ListenTCP returns a listener whose connections are prepared for StartPipe.
 func ListenTCP(ctx context.Context, hostPort string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAliveConfig: KeepAlive, Control: PrepareSocket}
 	// Go's default is MPTCP where the kernel has it, and such a listener passes no SO_OOBINLINE to its connections.

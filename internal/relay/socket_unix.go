@@ -33,13 +33,15 @@ func (b *readBuffer) readSocket(conn net.Conn) (data []byte, isSocket bool, err 
 		}
 		if errors.Is(readError, syscall.EAGAIN) {
 			b.release()
-			return false
+			return b.isNonBlocking
 		}
 		return true
 	})
 	switch {
 	case err != nil:
 		return nil, true, err
+	case errors.Is(readError, syscall.EAGAIN):
+		return nil, true, readError
 	case readError != nil:
 		return nil, true, os.NewSyscallError("read", readError)
 	case byteCount == 0 && isStream:

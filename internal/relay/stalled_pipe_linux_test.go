@@ -31,7 +31,7 @@ func TestBlockedPipeIsAbortedOnlyIfResetPrecedesFin(t *testing.T) {
 			defer receiver.Close()
 			pipe := blockedPipe{&stalledStream{Conn: near}, receiver, make(chan error, 1)}
 			pipes[test] = pipe
-			go func() { pipe.result <- Pipe(socket, pipe.stream, nil) }()
+			go func() { pipe.result <- runPipe(socket, pipe.stream) }()
 			// The relay blocks on the first part, and unreadData stays in its socket.
 			mustSucceed(sender.Write([]byte("first")))
 			mustSucceed(receiver.Read(make([]byte, 1)))

@@ -67,7 +67,7 @@ func TestCompleteUploadOutlivesVanishedSender(t *testing.T) {
 			near, receiver := net.Pipe()
 			defer receiver.Close()
 			stream, result := &stalledStream{Conn: near}, make(chan error, 1)
-			go func() { result <- Pipe(socket, stream, nil) }()
+			go func() { result <- runPipe(socket, stream) }()
 			// The relay blocks on the first part, and the rest stays in its socket.
 			mustSucceed(sender.Write([]byte("first")))
 			mustSucceed(receiver.Read(make([]byte, 1)))

@@ -15,7 +15,7 @@ type ClientOptions struct{ client.Config }
 func (o *ClientOptions) getConfig() *client.Config { return &o.Config }
 
 // SetManualAck is an sdk.Option for a program that passes its streams on. A peer's Shutdown
-// then waits for AcknowledgeData, and fails if the connection is closed or reset without it.
+// then waits for endpoint.Conn.Acknowledge, and fails if the connection is closed or reset without it.
 func SetManualAck[Options interface{ getConfig() *client.Config }](options Options) {
 	options.getConfig().IsAckManual = true
 }
@@ -39,9 +39,10 @@ func NewStream(conn *endpoint.Conn) Stream { return Stream{conn} }
 
 func (s Stream) getConn() *endpoint.Conn { return s.conn }
 
-// AcknowledgeData takes an *sdk.Conn. It declares that everything read has reached its
-// destination. Call it after io.EOF, or before Close. It does nothing while data is unread.
-func AcknowledgeData(conn interface{ getConn() *endpoint.Conn }) { conn.getConn().Acknowledge() }
+// GetEndpointConn takes an *sdk.Conn, and returns the connection beneath it.
+func GetEndpointConn(conn interface{ getConn() *endpoint.Conn }) *endpoint.Conn {
+	return conn.getConn()
+}
 
 // ViewSignature is embedded in sdk.View. The zero value is that of an unsigned view.
 type ViewSignature struct {

@@ -78,8 +78,8 @@ func TestClosedPortIsReportedAndNextDatagramIsKept(t *testing.T) {
 func TestFullProxyAbortsIdlestConnectionOfGreediestSource(t *testing.T) {
 	skipWithoutLoopbackSubnet(t)
 	listener := listenLoopback(t)
-	go serveConnections(t.Context(), listener, 4, func(ctx context.Context, conn net.Conn, touch func()) { //nolint:errcheck // Ends with the test.
-		PipeWithActivity(ctx, conn, mustSucceed(dialEchoPipe(ctx, "", address.Route{})), touch, discardLogger)
+	go serveConnections(t.Context(), listener, 4, discardLogger, func(ctx context.Context, _ net.Conn, _ func()) net.Conn { //nolint:errcheck // Ends with the test.
+		return mustSucceed(dialEchoPipe(ctx, "", address.Route{}))
 	})
 	quiet := mustSucceed((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", listener.Addr().String()))
 	defer quiet.Close()

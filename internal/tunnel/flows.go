@@ -70,7 +70,8 @@ type flow struct {
 	// usedAt is the time of the last datagram in either direction.
 	usedAt time.Time
 	// conn is nil until the dial has succeeded and pending has been sent.
-	conn net.Conn
+	conn      net.Conn
+	idleTimer *time.Timer
 	// isRefused is set after a failed dial.
 	isRefused    bool
 	quoted       []byte
@@ -172,26 +173,26 @@ func (f *Flows) getOrStartFlow(ctx context.Context, key FlowKey) *flow {
 	if evicted, didEvict := f.table.Add(key.Source.Addr(), key, started); didEvict {
 		evicted.cancel()
 	}
-	go f.runFlow(ctx, started)
+	go f.connectFlow(ctx, started)
 	return started
 }
 
-// runFlow dials again whenever the flow's connection has ended and a datagram waits.
-func (f *Flows) runFlow(ctx context.Context, current *flow) {
-	defer current.cancel()
-	for hasPending := true; hasPending; {
-		if pause := f.useConnection(ctx, current); pause > 0 && ctx.Err() == nil {
-			select {
-			case <-ctx.Done():
-			case <-time.After(pause):
-			}
+// redialFlow follows the end of the flow's connection. After pause it dials again if a datagram waits, and otherwise ends the flow.
+func (f *Flows) redialFlow(ctx context.Context, current *flow, pause time.Duration) {
+	if pause > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
 		}
-		f.mutex.Lock()
-		if hasPending = len(current.pending) > 0 && ctx.Err() == nil; !hasPending {
-			f.removeFlow(current)
-		}
-		f.mutex.Unlock()
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(current.pending) > 0 && ctx.Err() == nil {
+		go f.connectFlow(ctx, current)
+		return
+	}
+	f.removeFlow(current)
+	current.cancel()
 }
 
 func (f *Flows) removeFlow(ended *flow) {
@@ -203,8 +204,8 @@ func (f *Flows) removeFlow(ended *flow) {
 	}
 }
 
-// useConnection dials, relays replies until the connection ends, and returns the least time before the next dial.
-func (f *Flows) useConnection(ctx context.Context, current *flow) (pause time.Duration) {
+// connectFlow dials, and starts to relay replies until the connection ends.
+func (f *Flows) connectFlow(ctx context.Context, current *flow) {
 	conn, err := f.Dial.DialFor(ctx, current.key.Source, address.UDP, current.route, f.Logger)
 	f.finishDial(current, conn, err)
 	if err != nil {
@@ -212,20 +213,34 @@ func (f *Flows) useConnection(ctx context.Context, current *flow) (pause time.Du
 			f.Logger.Warn("dial failed", "client", current.key.Source.String(), "network", address.UDP, "error", err)
 			f.reportRefusal(current)
 		}
-		return refusalDuration
+		f.redialFlow(ctx, current, refusalDuration)
+		return
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	err = f.relayReplies(current, conn)
-	f.mutex.Lock()
-	current.conn = nil
-	f.mutex.Unlock()
-	// CONFLICT is the cause of an abort, which is how a host reports a closed port.
-	if errors.Is(err, apierror.Conflict) {
-		f.reportRefusal(current)
-		return redialDelay
-	}
-	return 0
+	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
+	f.closeWhenIdle(current, conn)
+	relay.WatchDatagrams(conn, func(payload []byte) {
+		f.mutex.Lock()
+		f.markUsed(current)
+		f.mutex.Unlock()
+		f.Reply(current.key, payload)
+	}, func(err error) (isDone bool) {
+		f.mutex.Lock()
+		current.conn = nil
+		if current.idleTimer != nil {
+			current.idleTimer.Stop()
+		}
+		f.mutex.Unlock()
+		stopClosing()
+		conn.Close()
+		var pause time.Duration
+		// CONFLICT is the cause of an abort, which is how a host reports a closed port.
+		if errors.Is(err, apierror.Conflict) {
+			f.reportRefusal(current)
+			pause = redialDelay
+		}
+		go f.redialFlow(ctx, current, pause)
+		return true
+	})
 }
 
 func (f *Flows) reportRefusal(current *flow) {
@@ -237,26 +252,20 @@ func (f *Flows) reportRefusal(current *flow) {
 	}
 }
 
-// relayReplies returns nil once the flow is idle.
-func (f *Flows) relayReplies(current *flow, conn net.Conn) error {
-	for {
-		f.mutex.Lock()
-		idleAt := current.usedAt.Add(flowIdleTimeout)
-		f.mutex.Unlock()
-		if !idleAt.After(time.Now()) {
-			return nil
-		}
-		_ = conn.SetReadDeadline(idleAt)
-		err := relay.ReadDatagrams(conn, func(payload []byte) {
-			f.mutex.Lock()
-			f.markUsed(current)
-			f.mutex.Unlock()
-			f.Reply(current.key, payload)
-		})
-		if timeout, ok := errors.AsType[net.Error](err); !ok || !timeout.Timeout() || time.Now().Before(idleAt) {
-			return err
-		}
+// closeWhenIdle closes conn after flowIdleTimeout without a datagram, unless the flow has left it by then.
+func (f *Flows) closeWhenIdle(current *flow, conn net.Conn) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if current.conn != conn {
+		return
 	}
+	if remaining := flowIdleTimeout - time.Since(current.usedAt); remaining > 0 {
+		current.idleTimer = time.AfterFunc(remaining, func() { f.closeWhenIdle(current, conn) })
+		return
+	}
+	// The next datagram waits for a new connection.
+	current.conn = nil
+	go conn.Close()
 }
 
 // finishDial sends the datagrams that waited for the dial, in order.

@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/system/resources"
+	"github.com/wirrin-logistics/holdfast/internal/system/stack"
 )
 
 const (
@@ -27,34 +28,36 @@ const (
 // It returns after ctx ends or the listener is closed, and its connections have ended.
 // The end of ctx aborts open connections; closing the listener does not.
 func Forward(ctx context.Context, listener net.Listener, service string, dial DialFunc, logger *slog.Logger) error {
-	return serveConnections(ctx, listener, MaxConnections, func(ctx context.Context, incoming net.Conn, touch func()) {
+	return serveConnections(ctx, listener, MaxConnections, logger, func(ctx context.Context, incoming net.Conn, _ func()) net.Conn {
 		relay.SetResetOnClose(incoming, true)
 		outgoing, err := dial.DialFor(ctx, getClientAddress(incoming), address.TCP, address.Route{Service: service}, logger)
 		if err != nil {
 			logger.Warn("dial failed", "client", incoming.RemoteAddr().String(), "error", err)
 			relay.Abort(incoming)
-			return
+			return nil
 		}
-		PipeWithActivity(ctx, incoming, outgoing, touch, logger)
+		return outgoing
 	})
 }
 
-// PipeWithActivity is relay.Pipe that aborts both connections when ctx ends. It calls touch at once, and whenever data passes.
-func PipeWithActivity(ctx context.Context, incoming, outgoing net.Conn, touch func(), logger *slog.Logger) {
+// StartPipe is relay.StartPipe that also calls touch at once, and logs a failure.
+func StartPipe(ctx context.Context, incoming, outgoing net.Conn, touch func(), logger *slog.Logger, done func()) {
 	touch()
 	client := incoming.RemoteAddr()
-	defer context.AfterFunc(ctx, func() {
-		relay.Abort(outgoing)
-		relay.Abort(incoming)
-	})()
-	if err := relay.Pipe(incoming, outgoing, touch); err != nil {
-		logger.Debug("connection aborted", "client", client, "error", err)
-	}
+	relay.StartPipe(ctx, incoming, outgoing, touch, func(err error) {
+		if err != nil {
+			logger.Debug("connection aborted", "client", client, "error", err)
+		}
+		done()
+	})
 }
 
-// serveConnections makes room for a connection beyond limit by aborting
-// the idlest one of the source address that has the most. handle calls touch whenever its connection carries data.
-func serveConnections(ctx context.Context, listener net.Listener, limit int, handle func(ctx context.Context, conn net.Conn, touch func())) error {
+// connectFunc returns the connection to which incoming is then joined, or nil once it has closed incoming.
+// It calls touch whenever incoming carries data.
+type connectFunc func(ctx context.Context, incoming net.Conn, touch func()) (outgoing net.Conn)
+
+// serveConnections makes room for a connection beyond limit by aborting the idlest one of the source address that has the most.
+func serveConnections(ctx context.Context, listener net.Listener, limit int, logger *slog.Logger, connect connectFunc) error {
 	connections, processConnections := NewTaskTable(limit), getProcessConnections()
 	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -65,14 +68,23 @@ func serveConnections(ctx context.Context, listener net.Listener, limit int, han
 			client := getClientAddress(conn).Addr()
 			own := connections.Start(ctx, client)
 			shared := processConnections.Start(own.Context, client)
+			touch := func() {
+				own.Touch()
+				shared.Touch()
+			}
+			finish := func() {
+				shared.Finish()
+				own.Finish()
+			}
 			go func() {
-				defer own.Finish()
-				defer shared.Finish()
-				defer context.AfterFunc(shared.Context, func() { relay.Abort(conn) })()
-				handle(shared.Context, conn, func() {
-					own.Touch()
-					shared.Touch()
-				})
+				stack.GrowTo8KiB()
+				stopAborting := context.AfterFunc(shared.Context, func() { relay.Abort(conn) })
+				outgoing := connect(shared.Context, conn, touch)
+				if stopAborting(); outgoing == nil {
+					finish()
+					return
+				}
+				StartPipe(shared.Context, conn, outgoing, touch, logger, finish)
 			}()
 		case ctx.Err() != nil, errors.Is(err, net.ErrClosed):
 			return nil

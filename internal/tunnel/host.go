@@ -179,9 +179,10 @@ func (h *host) acceptConnections(ctx context.Context, listener Listener, service
 			backend, connContext = service.Datagrams, ctx
 		}
 		h.connectionCount.Add(1)
-		h.connections.Go(func() {
+		h.connections.Add(1)
+		go backend.Serve(connContext, conn, func(err error) {
+			defer h.connections.Done()
 			defer h.connectionCount.Add(-1)
-			err := backend.Serve(connContext, conn)
 			h.losses.RecordResult(err)
 			if errors.Is(err, relay.ErrNotServed) {
 				logger.Warn("dial failed", "client", conn.PeerName(), "error", err)

@@ -39,8 +39,10 @@ type statusError struct {
 
 // ServeHTTP is ServeSOCKS5 for the CONNECT requests and absolute http URLs of HTTP/1.
 func ServeHTTP(ctx context.Context, listener net.Listener, getTable TableFunc, dial DialFunc, logger *slog.Logger) error {
-	return serveConnections(ctx, listener, MaxConnections, func(ctx context.Context, incoming net.Conn, touch func()) {
-		(&httpSession{ctx: ctx, incoming: incoming, touch: touch, getTable: getTable, dial: dial, logger: logger}).serve()
+	return serveConnections(ctx, listener, MaxConnections, logger, func(ctx context.Context, incoming net.Conn, touch func()) net.Conn {
+		session := &httpSession{ctx: ctx, incoming: incoming, touch: touch, getTable: getTable, dial: dial, logger: logger}
+		session.serve()
+		return session.joined
 	})
 }
 
@@ -54,9 +56,11 @@ type httpSession struct {
 	logger    *slog.Logger
 	errorLog  *log.Logger
 	transport *http.Transport
+	// joined is set once the rest of incoming belongs to that connection.
+	joined net.Conn
 }
 
-// serve returns once the connection is closed, and its last handler has returned.
+// serve returns once the connection is closed or joined, and its last handler has returned.
 func (s *httpSession) serve() {
 	s.transport = &http.Transport{
 		DialContext: s.dialForRequest, DisableCompression: true, IdleConnTimeout: httpIdleTimeout, MaxIdleConns: 4, ExpectContinueTimeout: continueTimeout,
@@ -108,7 +112,7 @@ func (s *httpSession) handleConnect(writer http.ResponseWriter, request *http.Re
 	s.joinConnections(writer, strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), outgoing)
 }
 
-// joinConnections sends reply to the client, and then relays bytes until both directions have ended.
+// joinConnections sends reply to the client, and leaves the rest of both directions to a pipe.
 func (s *httpSession) joinConnections(writer http.ResponseWriter, reply io.Reader, outgoing net.Conn) {
 	incoming, buffer, err := http.NewResponseController(writer).Hijack()
 	if err == nil {
@@ -123,7 +127,7 @@ func (s *httpSession) joinConnections(writer http.ResponseWriter, reply io.Reade
 		relay.Abort(s.incoming)
 		return
 	}
-	PipeWithActivity(s.ctx, incoming, outgoing, s.touch, s.logger)
+	s.joined = outgoing
 }
 
 func (s *httpSession) dialHost(ctx context.Context, hostPort string) (net.Conn, error) {

@@ -45,14 +45,13 @@ var socksReplies = map[connectFailure]byte{
 // ServeSOCKS5 serves SOCKS5 CONNECT requests for a service's name, or for one of its
 // addresses and ports. It returns under the same conditions as Forward.
 func ServeSOCKS5(ctx context.Context, listener net.Listener, getTable TableFunc, dial DialFunc, logger *slog.Logger) error {
-	return serveConnections(ctx, listener, MaxConnections, func(ctx context.Context, incoming net.Conn, touch func()) {
+	return serveConnections(ctx, listener, MaxConnections, logger, func(ctx context.Context, incoming net.Conn, _ func()) net.Conn {
 		outgoing, err := connectSOCKS5(ctx, incoming, getTable, dial, logger)
 		if err != nil {
 			logger.Warn("SOCKS5 request failed", "client", incoming.RemoteAddr().String(), "error", err)
 			incoming.Close()
-			return
 		}
-		PipeWithActivity(ctx, incoming, outgoing, touch, logger)
+		return outgoing
 	})
 }
 

@@ -14,13 +14,14 @@ func TestPendingDialsDisplaceNoEstablishedConnection(t *testing.T) {
 	const limit = 16
 	listener, started := listenLoopback(t), make(chan struct{})
 	isEstablished := make(chan bool, 1)
-	go serveConnections(t.Context(), listener, limit, func(ctx context.Context, conn net.Conn, touch func()) { //nolint:errcheck // Ends with the test.
+	go serveConnections(t.Context(), listener, limit, discardLogger, func(ctx context.Context, conn net.Conn, _ func()) net.Conn { //nolint:errcheck // Ends with the test.
 		if <-isEstablished {
-			PipeWithActivity(ctx, conn, mustSucceed(dialEchoPipe(ctx, "", address.Route{})), touch, discardLogger)
-			return
+			return mustSucceed(dialEchoPipe(ctx, "", address.Route{}))
 		}
 		started <- struct{}{}
 		<-ctx.Done()
+		conn.Close()
+		return nil
 	})
 	isEstablished <- true
 	idle := dialAddress(t, listener.Addr())

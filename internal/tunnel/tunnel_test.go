@@ -41,9 +41,10 @@ func dialAddress(t *testing.T, remote net.Addr) net.Conn {
 
 func startEchoServer(t *testing.T) net.Listener {
 	listener := listenLoopback(t)
-	go serveConnections(t.Context(), listener, MaxConnections, func(_ context.Context, conn net.Conn, _ func()) { //nolint:errcheck // Ends with the test.
+	go serveConnections(t.Context(), listener, MaxConnections, discardLogger, func(_ context.Context, conn net.Conn, _ func()) net.Conn { //nolint:errcheck // Ends with the test.
 		_, _ = io.Copy(conn, conn)
 		conn.Close()
+		return nil
 	})
 	return listener
 }

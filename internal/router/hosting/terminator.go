@@ -149,18 +149,18 @@ func (t *terminator) serveStream(_ clock.Instant, incoming *endpoint.Stream) {
 	conn := endpoint.NewConn(t.host.driver, incoming)
 	relays := t.host.Relays
 	relays.count.Add(1)
-	go func() {
+	ctx := relays.ctx
+	if conn.Network() == endpoint.NetworkUDP {
+		ctx = t.flowContext
+	}
+	go t.backend.Serve(ctx, conn, func(err error) {
 		defer relays.count.Add(-1)
 		defer conn.Close()
-		ctx := relays.ctx
-		if conn.Network() == endpoint.NetworkUDP {
-			ctx = t.flowContext
-		}
-		if err := t.backend.Serve(ctx, conn); err != nil {
+		if err != nil {
 			relays.losses.RecordResult(err)
 			t.host.options.Logger.Debug("connection ended", "terminator", t.config.Name, "identity", conn.PeerName(), "error", err)
 		}
-	}()
+	})
 }
 
 // remove drains the terminator, so that its streams can still resume, and closes it after its last stream.

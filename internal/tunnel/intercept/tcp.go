@@ -53,18 +53,21 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 		return
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
 	stream := &routedStream{route, cancel}
 	s.streams.Store(stream, true)
-	defer s.streams.Delete(stream)
 	connection := s.connections.Start(ctx, source.Addr())
-	defer connection.Finish()
+	finish := func() {
+		connection.Finish()
+		s.streams.Delete(stream)
+		cancel()
+	}
 	outgoing, err := s.dial.DialFor(connection.Context, source, address.TCP, route, s.logger)
 	if err != nil {
 		if connection.Context.Err() == nil {
 			s.logger.Warn("dial failed", "client", source, "destination", route.Destination.String(), "error", err)
 		}
 		request.Complete(true)
+		finish()
 		return
 	}
 	incoming := &streamConn{}
@@ -72,17 +75,20 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 	request.Complete(handshakeError != nil)
 	if handshakeError != nil {
 		relay.Abort(outgoing)
+		finish()
 		return
 	}
 	incoming.window = s.windows.open(endpoint.SocketOptions(), s.connections.Len())
-	defer incoming.window.close()
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(relay.KeepAlive.Idle)))
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(relay.KeepAlive.Interval)))
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, relay.KeepAlive.Count)
 	incoming.endpoint = endpoint
 	incoming.TCPConn = gonet.NewTCPConn(&incoming.events, endpoint)
-	tunnel.PipeWithActivity(connection.Context, incoming, outgoing, connection.Touch, s.logger)
+	tunnel.StartPipe(connection.Context, incoming, outgoing, connection.Touch, s.logger, func() {
+		incoming.window.close()
+		finish()
+	})
 }
 
 // completeHandshake fails when ctx ends, after handshakeTimeout, or when a newer handshake displaces this one.
@@ -132,7 +138,7 @@ func encodeSegment(source, destination netip.AddrPort, fields header.TCPFields) 
 // WaitForConnections returns once every TCP connection has ended. It requires that s.ctx has ended.
 func (s *packetStack) WaitForConnections() { s.connections.Wait() }
 
-// streamConn is a TCP connection of the stack, with the methods that relay.Pipe uses.
+// streamConn is a TCP connection of the stack, with the methods that relay.StartPipe uses.
 type streamConn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
@@ -196,19 +202,27 @@ func (c *streamConn) CloseWrite() error {
 	return c.TCPConn.CloseWrite()
 }
 
-// WaitReadable returns when Read would not block.
-func (c *streamConn) WaitReadable() error {
-	const events = waiter.ReadableEvents | waiter.EventErr | waiter.EventHUp
-	if c.endpoint.Readiness(events) != 0 {
-		return nil
+// inputEvents are those after which Read does not block.
+const inputEvents = waiter.ReadableEvents | waiter.EventErr | waiter.EventHUp
+
+func (c *streamConn) isReadable() bool {
+	return c.endpoint.Readiness(inputEvents) != 0 || c.isClosed.Load()
+}
+
+// Watch calls notify whenever TryRead may have a result. It reports no reset, which IsInputTruncated tells from a complete upload.
+func (c *streamConn) Watch(notify func(isReset bool)) {
+	entry := waiter.NewFunctionEntry(inputEvents, func(waiter.EventMask) { notify(false) })
+	if c.events.EventRegister(&entry); c.isReadable() {
+		notify(false)
 	}
-	entry, notified := waiter.NewChannelEntry(events)
-	c.events.EventRegister(&entry)
-	defer c.events.EventUnregister(&entry)
-	if c.endpoint.Readiness(events) == 0 && !c.isClosed.Load() {
-		<-notified
+}
+
+// TryRead is Read that returns syscall.EAGAIN in place of blocking.
+func (c *streamConn) TryRead(buffer []byte) (int, error) {
+	if !c.isReadable() {
+		return 0, syscall.EAGAIN
 	}
-	return nil
+	return c.Read(buffer)
 }
 
 // Close delivers the queued data, unless the client has vanished.

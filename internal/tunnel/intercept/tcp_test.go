@@ -228,7 +228,9 @@ func openUpload(t *testing.T, hasFin bool) (conn *streamConn, reset func()) {
 	segment.SetChecksum(0)
 	segment.SetChecksum(^checksum.Checksum(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, toStackAddress(client.Addr()), toStackAddress(server.Addr()), uint16(len(segment)))))
 	s.deliverPacket(append(encodeIPHeader(client.Addr(), server.Addr(), header.TCPProtocolNumber, len(segment), 0), segment...))
-	_ = conn.WaitReadable()
+	for !conn.isReadable() {
+		time.Sleep(time.Millisecond)
+	}
 	waitForState(t, conn, expectedState)
 	return conn, func() {
 		s.deliverPacket(encodeSegment(client, server, header.TCPFields{SeqNum: nextSequenceNumber, Flags: header.TCPFlagRst}))
@@ -285,7 +287,7 @@ func TestResetBehindUnreadDataAbortsBlockedPipe(t *testing.T) {
 	stream, receiver := net.Pipe()
 	defer receiver.Close()
 	result := make(chan error, 1)
-	go func() { result <- relay.Pipe(conn, stream, nil) }()
+	go relay.StartPipe(t.Context(), conn, stream, nil, func(err error) { result <- err })
 	mustSucceed(receiver.Read(make([]byte, 1)))
 	reset()
 	select {

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package relay
+
+import "net"
+
+// socketWatch is never created outside Linux, so each socket's reader waits on a goroutine.
+type socketWatch struct{}
+
+func watchSocket(net.Conn, func()) *socketWatch { return nil }
+
+func (*socketWatch) stop() {}
+
+func closeConn(conn net.Conn) { conn.Close() }
