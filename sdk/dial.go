@@ -35,6 +35,25 @@ func (c *Client) DialIdempotent(ctx context.Context, service string, earlyData [
 	return c.dial(ctx, client.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData, IsIdempotent: true})
 }
 
+// DialHost is Dial for one host of an addressable service. host is the name of that host's identity, which the
+// client verifies from end to end. The error matches ErrNoTerminator if the host is offline, and ErrNotFound if
+// no identity with that name may host the service.
+func (c *Client) DialHost(ctx context.Context, service, host string) (*Conn, error) {
+	return c.dialHost(ctx, client.DialRequest{Service: service, Host: host, Network: endpoint.NetworkTCP})
+}
+
+// DialHostDestination is DialDestination for one host of an addressable service. destination is "" or ":PORT".
+func (c *Client) DialHostDestination(ctx context.Context, service, host, network, destination string) (*Conn, error) {
+	return c.dialHost(ctx, client.DialRequest{Service: service, Host: host, Network: network, Destination: destination, FailsOnRefusal: true})
+}
+
+func (c *Client) dialHost(ctx context.Context, request client.DialRequest) (*Conn, error) {
+	if request.Host == "" {
+		return nil, fmt.Errorf("dial %.1024q: %w: host is empty", request.Service, ErrInvalidArgument)
+	}
+	return c.dial(ctx, request)
+}
+
 // DialPacket returns a flow of datagrams to service. The Conn also implements net.PacketConn.
 func (c *Client) DialPacket(ctx context.Context, service string) (*Conn, error) {
 	return c.DialDestination(ctx, service, endpoint.NetworkUDP, "")

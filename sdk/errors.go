@@ -33,8 +33,8 @@ var (
 // These errors are retried. When a context ends, the error that the call
 // returns matches both the context's error and the last of these.
 var (
-	// ErrNoTerminator means that no host of the service is online. Unless one
-	// was in the last 10 s, it ends the call after 0.3 s.
+	// ErrNoTerminator means that no host of the service is online, or not the one that the dial names.
+	// It ends the call after 0.3 s, unless the service has lost a host in the last 10 s, or the named host its routers.
 	ErrNoTerminator error = apierror.NoTerminator
 	// ErrNoPath means that no chain of links leads to a host.
 	ErrNoPath error = apierror.NoPath

@@ -17,6 +17,8 @@ type Service struct {
 	// Addresses and Ports are as in the service's configuration.
 	Addresses []string
 	Ports     []string
+	// Addressable says that each dial names a host, as DialHost does.
+	Addressable bool
 }
 
 // View is the identity's access at one index of the configuration log.
@@ -53,7 +55,9 @@ func newView(list *client.ServiceList) View {
 		view.viewHook = sdkhook.NewViewSignature(list.Statement.ControllerAddresses)
 	}
 	for index, entry := range list.Services {
-		view.Services[index] = Service{Name: entry.Name, Attributes: slices.Clone(entry.Attributes), Addresses: slices.Clone(entry.Addresses), Ports: slices.Clone(entry.Ports)}
+		view.Services[index] = Service{
+			Name: entry.Name, Attributes: slices.Clone(entry.Attributes), Addresses: slices.Clone(entry.Addresses), Ports: slices.Clone(entry.Ports), Addressable: entry.Addressable,
+		}
 	}
 	return view
 }

@@ -84,7 +84,7 @@ func (c *Catalog) newView(serviceIDs []uint32) *View {
 }
 
 func newServiceEntry(service *apiv1.Service) *wirev1.ServiceEntry {
-	return &wirev1.ServiceEntry{Name: service.Name, Attributes: service.Attributes, Addresses: service.Addresses, Ports: service.Ports}
+	return &wirev1.ServiceEntry{Name: service.Name, Attributes: service.Attributes, Addresses: service.Addresses, Ports: service.Ports, Addressable: service.Addressable}
 }
 
 // viewCache is safe for concurrent use. Its zero value is empty.

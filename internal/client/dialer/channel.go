@@ -164,7 +164,7 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 	d.target.search.Reset()
 	d.target.deferred.acceptedAt = now
 	c.attachment.RecordAcceptance(now)
-	c.dialer().selector.RecordDial(d.Service, true)
+	c.dialer().selector.RecordDial(d.Service, d.Host, true)
 	d.finish(now, c, nil)
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/client/failure"
@@ -30,6 +31,8 @@ const (
 // DialRequest describes a new stream.
 type DialRequest struct {
 	Service string
+	// Host is the name of the one identity that may accept the stream. It is set if and only if Service is addressable.
+	Host string
 	// Network is "tcp" or "udp".
 	Network     string
 	Destination string
@@ -95,6 +98,8 @@ func (r *DialRequest) validate() error {
 		return apierror.New(apierror.InvalidArgument, `network is %q, expected "tcp" or "udp"`, r.Network)
 	case len(r.EarlyData) > endpoint.MaxEarlyDataSize:
 		return apierror.New(apierror.InvalidArgument, "early data size=%d exceeds limit=%d", len(r.EarlyData), endpoint.MaxEarlyDataSize)
+	case len(r.Host) > maxHostSize || !utf8.ValidString(r.Host):
+		return apierror.New(apierror.InvalidArgument, "host=%.64q must be UTF-8 of at most %d bytes", r.Host, maxHostSize)
 	case len(r.Destination) > stream.MaxDestinationSize:
 		return apierror.New(apierror.InvalidArgument, "destination is too long: size=%d limit=%d", len(r.Destination), stream.MaxDestinationSize)
 	}
@@ -108,8 +113,8 @@ func (dialer *Dialer) Dial(now clock.Instant, request DialRequest, done func(*Ch
 		done(nil, err)
 		return func(clock.Instant, error) {}
 	}
-	dialer.selector.RecordDial(request.Service, false)
-	d := &dial{DialRequest: request, target: dialer.getOrCreateTarget(request.Service)}
+	dialer.selector.RecordDial(request.Service, request.Host, false)
+	d := &dial{DialRequest: request, target: dialer.getOrCreateTarget(targetKey{request.Service, request.Host})}
 	d.done = func(_ clock.Instant, channel *Channel, err error) { done(channel, err) }
 	if dialer.scheduler.TryStart(now, 0) {
 		d.start(now, nil)
@@ -130,7 +135,7 @@ func (d *dial) start(now clock.Instant, refusal error) {
 		return
 	}
 	// removeIfUnused may have removed the target while the dial was queued.
-	d.target, d.startedAt = dialer.getOrCreateTarget(d.Service), now
+	d.target, d.startedAt = dialer.getOrCreateTarget(d.target.targetKey), now
 	d.awaitsOffer = dialer.canOpen() && d.shouldResolveFirst(now)
 	if !d.tryOpen(now) {
 		d.wait(now)
@@ -158,7 +163,7 @@ func (d *dial) cancel(now clock.Instant, cause error) {
 		// A resolve past the ingress's cache makes a controller log that no listener was reachable.
 		if now >= t.nextReportAt && dialer.canOpen() && t.hasOnlyUnreachable() {
 			t.nextReportAt = now.Add(failureReportInterval)
-			dialer.selector.Ingress().SendResolve(now, new(reconcile.Retry), &wirev1.Resolve{Service: t.name, SkipCache: true, HasFailed: true}, nil)
+			dialer.selector.Ingress().SendResolve(now, new(reconcile.Retry), &wirev1.Resolve{Service: t.name, Host: t.host, SkipCache: true, HasFailed: true}, nil)
 		}
 	}
 }
@@ -287,8 +292,8 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 	}
 	d.awaitsOffer = true
 	if len(d.excluded) > 0 {
-		// The ingress's cache has had its chance if this offer is younger than the dial.
-		t.skipsCache = t.skipsCache || t.offeredAt >= d.startedAt
+		// The ingress's cache has had its chance if this offer is younger than the dial. It hears no news of a named host.
+		t.skipsCache = t.skipsCache || t.offeredAt >= d.startedAt || t.host != ""
 		t.requestOffer(now, d.err)
 	} else if t.offered != nil {
 		t.requestOffer(now, &apierror.Error{Code: apierror.NoTerminator, Message: "no listener accepts new streams", RetryAfter: routerselect.OverdueMargin})
@@ -347,7 +352,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	ingress.PresentToken()
 	// This keeps the ingress from refusing the listener for its rank or its weight.
 	if listener.Weight == 0 || t.hasBetterListener(now, listener) {
-		ingress.SendResolve(now, new(reconcile.Retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding, IsFallback: listener.Weight > 0}, nil)
+		ingress.SendResolve(now, new(reconcile.Retry), &wirev1.Resolve{Service: t.name, Host: t.host, Binding: listener.Binding, IsFallback: listener.Weight > 0}, nil)
 	}
 	roundTrip := channel.attach(now, ingress)
 	d.scheduleHedge(now, roundTrip)
@@ -376,7 +381,7 @@ func (d *dial) leaveListener(now clock.Instant) {
 	needsOffer := t.offered == nil || !d.isLeaving && t.offeredAt < now
 	d.err, d.isLeaving = c.remote.newSilenceError(), true
 	// A listener that has failed the dial before is still better than an unreachable one.
-	if c.remote.hasAlternative(d.excluded) || !d.isCommitted() && t.isUnreachable(c.remote.Binding) && c.remote.hasAlternative(nil) {
+	if d.needsNewLocation() || c.remote.hasAlternative(d.excluded) || !d.isCommitted() && t.isUnreachable(c.remote.Binding) && c.remote.hasAlternative(nil) {
 		c.stream.Fail(now, d.err)
 	} else if needsOffer && t.dialer.canOpen() {
 		t.resolve(now, false)

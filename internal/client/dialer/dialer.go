@@ -26,7 +26,7 @@ type Dialer struct {
 	selector *routerselect.Selector
 	session  *session.Session
 	endpoint *endpoint.Endpoint
-	targets  ordered.Map[string, *target]
+	targets  ordered.Map[targetKey, *target]
 	// activeTargets holds those that were waiting when the present step began.
 	activeTargets []*target
 	tables        map[*routerselect.Attachment]*circuitTable
@@ -99,6 +99,7 @@ func (dialer *Dialer) Reconcile(now clock.Instant) {
 	for _, each := range dialer.targets.Values() {
 		each.superviseSearches(now)
 	}
+	dialer.removeIdleHosts(now)
 }
 
 // HandleSegment takes the payload of a FrameChannel from a, and does not retain it.
@@ -123,12 +124,12 @@ func (dialer *Dialer) HandleMessage(now clock.Instant, a *routerselect.Attachmen
 		if a != dialer.selector.Ingress() {
 			dialer.markUnreachableCircuits(now, a, body.Reachability)
 		}
-		for _, t := range dialer.listOfferedTargets(a, body.Reachability.GetServiceId()) {
+		for _, t := range dialer.listOfferedTargets(a, body.Reachability.GetServiceId(), body.Reachability.GetHost()) {
 			t.setReachability(now, body.Reachability, true)
 			dialer.Invalidate(now)
 		}
 	case *wirev1.EdgeMessage_OfferOutdated:
-		for _, t := range dialer.listOfferedTargets(a, body.OfferOutdated.GetServiceId()) {
+		for _, t := range dialer.listOfferedTargets(a, body.OfferOutdated.GetServiceId(), body.OfferOutdated.GetHost()) {
 			t.offerState = offerOutdated
 		}
 	case *wirev1.EdgeMessage_Load:
@@ -138,9 +139,11 @@ func (dialer *Dialer) HandleMessage(now clock.Instant, a *routerselect.Attachmen
 	}
 }
 
-// listOfferedTargets returns the targets with serviceID if a is the ingress, from which all offers come.
-func (dialer *Dialer) listOfferedTargets(a *routerselect.Attachment, serviceID uint32) []*target {
-	return dialer.targets.Select(func(t *target) bool { return a == dialer.selector.Ingress() && uint32(t.serviceID) == serviceID })
+// listOfferedTargets returns the targets with serviceID and host if a is the ingress, from which all offers come.
+func (dialer *Dialer) listOfferedTargets(a *routerselect.Attachment, serviceID uint32, host string) []*target {
+	return dialer.targets.Select(func(t *target) bool {
+		return a == dialer.selector.Ingress() && uint32(t.serviceID) == serviceID && t.host == host
+	})
 }
 
 // HandleIngressChange has every stream move from previous, which may be nil, to the ingress.

@@ -64,7 +64,7 @@ func (t *target) setReachability(now clock.Instant, reachability *wirev1.Reachab
 // markUnreachableCircuits takes a notice from a router that is no longer the ingress.
 func (dialer *Dialer) markUnreachableCircuits(now clock.Instant, a *routerselect.Attachment, notice *wirev1.Reachability) {
 	for _, c := range dialer.getTable(a).channels.Values() {
-		if c.remote.ServiceId == notice.GetServiceId() {
+		if c.remote.ServiceId == notice.GetServiceId() && c.remote.HostName == notice.GetHost() {
 			c.isReportedUnreachable = slices.Contains(notice.GetSilent(), c.remote.Binding) || slices.Contains(notice.GetGone(), c.remote.Binding)
 			dialer.Invalidate(now)
 		}

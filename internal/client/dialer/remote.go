@@ -101,7 +101,7 @@ func (r *remote) reconcile(now clock.Instant) {
 		return
 	}
 	needsProbe := r.needsProbe(ingress)
-	resolve := &wirev1.Resolve{Service: r.target.name, Binding: r.Binding, NeedsProbe: needsProbe, WatchesOffer: true}
+	resolve := &wirev1.Resolve{Service: r.target.name, Host: r.target.host, Binding: r.Binding, NeedsProbe: needsProbe, WatchesOffer: true}
 	ingress.SendResolve(now, &r.retry, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		r.target.applyOffer(now, offer, err)
 		if err == nil && needsProbe && !offer.GetIsProbeAnswered() {

@@ -24,7 +24,7 @@ const (
 func (t *target) superviseSearches(now clock.Instant) {
 	s := t.dialer.selector
 	hasListener := slices.ContainsFunc(t.offered, t.isUsable)
-	if len(t.waiting)+t.openingCount > 0 && (failure.IsRouterSpecific(t.resolveErr) || t.offered != nil && !hasListener) {
+	if len(t.waiting)+t.openingCount > 0 && (failure.IsRouterSpecific(t.resolveErr) || t.offered != nil && !hasListener) && !t.isHostOffline() {
 		t.startSearch(now, &t.search, 0, searchDelay, failure.IsConclusive(t.resolveErr))
 	}
 	for _, r := range t.remotes.Values() {
@@ -41,7 +41,7 @@ func (t *target) superviseSearches(now clock.Instant) {
 		if !r.search.HasFailure() {
 			r.wasIdle = now.Sub(r.writtenAt) >= searchDelay
 		}
-		isHostLikelyDead := hasListener && !s.IsPartitionLikely()
+		isHostLikelyDead := (hasListener || t.host != "") && !s.IsPartitionLikely()
 		if isHostLikelyDead && r.wasIdle {
 			delay = lateSearchDelay - idleNoticeDelay
 		} else if isHostLikelyDead {
@@ -67,12 +67,12 @@ func (r *remote) isStalledAtIngress() bool {
 // startSearch asks other routers for the listener with binding, or for any if that is 0, if a round of search is due.
 func (t *target) startSearch(now clock.Instant, search *routerselect.Search, binding uint64, delay time.Duration, isUrgent bool) {
 	if t.dialer.canOpen() {
-		t.dialer.selector.StartRound(now, search, routerselect.Query{Service: t.name, Binding: binding, Source: t}, delay, isUrgent)
+		t.dialer.selector.StartRound(now, search, routerselect.Query{Service: t.name, Host: t.host, Binding: binding, Source: t}, delay, isUrgent)
 	}
 }
 
 // IsDialed implements routerselect.QuerySource.
-func (t *target) IsDialed() bool { return t.dialer.targets.Get(t.name) == t }
+func (t *target) IsDialed() bool { return t.dialer.targets.Get(t.targetKey) == t }
 
 // IsSilentEgress implements routerselect.QuerySource.
 func (t *target) IsSilentEgress(router string) bool {

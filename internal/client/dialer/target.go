@@ -35,10 +35,10 @@ const (
 	offerOutdated
 )
 
-// target is a service that the device dials. All its dials share one offer and one retry budget.
+// target is a service, or one host of an addressable service, that the device dials. All its dials share one offer and one retry budget.
 type target struct {
 	dialer *Dialer
-	name   string
+	targetKey
 	// serviceID and offered are from the last offer, which arrived at offeredAt.
 	serviceID  ids.Service
 	offered    []*offeredListener
@@ -77,19 +77,19 @@ type offeredListener struct {
 	statement *wirev1.ListenerStatement
 }
 
-func (dialer *Dialer) getOrCreateTarget(name string) *target {
-	found := dialer.targets.Get(name)
+func (dialer *Dialer) getOrCreateTarget(key targetKey) *target {
+	found := dialer.targets.Get(key)
 	if found == nil {
-		found = &target{dialer: dialer, name: name}
+		found = &target{dialer: dialer, targetKey: key}
 		found.deferred.timer.Fire = found.releaseDials
-		dialer.targets.Set(name, found)
+		dialer.targets.Set(key, found)
 	}
 	return found
 }
 
 func (t *target) removeIfUnused() {
 	if len(t.waiting)+len(t.deferred.dials) == 0 && t.remotes.Len() == 0 && !t.retry.IsPending {
-		t.dialer.targets.Delete(t.name)
+		t.dialer.targets.Delete(t.targetKey)
 	}
 }
 
@@ -183,7 +183,7 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 	if skipsCache {
 		t.cacheSkippedAt = now
 	}
-	resolve := &wirev1.Resolve{Service: t.name, SkipCache: skipsCache, PrefersLeader: len(denied) > 0, WatchesOffer: true}
+	resolve := &wirev1.Resolve{Service: t.name, Host: t.host, SkipCache: skipsCache, PrefersLeader: len(denied) > 0, WatchesOffer: true}
 	ingress.SendResolve(now, &t.retry, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		for _, d := range denied {
 			d.awaitsRanges = errors.Is(err, failure.ErrMoved)
@@ -262,7 +262,7 @@ func (t *target) isUsable(listener *offeredListener) bool {
 // verifyListener sets listener.statement.
 func (t *target) verifyListener(now clock.Instant, listener *offeredListener) (err error) {
 	if listener.statement == nil {
-		listener.statement, err = t.dialer.session.VerifyListener(now, t.name, listener.OfferedListener)
+		listener.statement, err = t.dialer.session.VerifyListener(now, t.name, t.host, listener.OfferedListener)
 	}
 	if err == nil && ids.Service(listener.statement.ServiceId) != t.serviceID {
 		return apierror.New(apierror.Unauthenticated, "the statement names service_id=%d, expected %d", listener.statement.ServiceId, t.serviceID)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // ConclusiveDelay is how long an operation repeats an error that waiting is unlikely to cure, and the longest
@@ -34,7 +35,7 @@ func IsDenial(err error) bool {
 // IsConclusive reports whether err lasts until an operator acts.
 func IsConclusive(err error) bool {
 	coded, isCoded := errors.AsType[*apierror.Error](err)
-	hasNoRecentHost := isCoded && coded.Code == apierror.NoTerminator && coded.RetryAfter == 0 && coded.Reason == 0
+	hasNoRecentHost := isCoded && coded.Code == apierror.NoTerminator && coded.RetryAfter == 0 && coded.Reason != apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED
 	return hasNoRecentHost || isCoded && coded.Code == apierror.LeaseExpired
 }
 

@@ -31,9 +31,10 @@ const (
 
 // Query asks whether a router reaches the listener with Binding or, if that is 0, any listener of Service.
 type Query struct {
-	Service string
-	Binding uint64
-	Source  QuerySource
+	// Host is as in Resolve.
+	Service, Host string
+	Binding       uint64
+	Source        QuerySource
 }
 
 // QuerySource holds the dials and streams for which a query is asked.
@@ -58,7 +59,7 @@ func (s *Selector) HasSearchedIngress() bool { return s.requirement != nil }
 // send calls handle with nil if the listener has answered a.
 func (q Query) send(now clock.Instant, a *Attachment, budget *reconcile.Retry, handle func(now clock.Instant, err error)) {
 	a.PresentToken()
-	resolve := &wirev1.Resolve{Service: q.Service, Binding: q.Binding, NeedsProbe: true}
+	resolve := &wirev1.Resolve{Service: q.Service, Host: q.Host, Binding: q.Binding, NeedsProbe: true}
 	a.SendResolve(now, budget, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		if err == nil && !offer.GetIsProbeAnswered() {
 			err = apierror.NoPath

@@ -96,8 +96,8 @@ type Selector struct {
 	// nextStallAt follows a move from a stalled one, by stallBackoff, and is the earliest further such move.
 	returnAt, nextStallAt clock.Instant
 	stallBackoff          liveness.Backoff
-	// healthCheckService is the service of the last accepted dial, or else of the first dial.
-	healthCheckService string
+	// healthCheckService and healthCheckHost are those of the last accepted dial, or else of the first dial.
+	healthCheckService, healthCheckHost string
 	// rounds holds the searches in progress. requirement is the query of the one that chose the ingress, or nil, and
 	// requirementRetry spaces its repetitions.
 	rounds           []*searchRound
@@ -155,9 +155,9 @@ func (s *Selector) WasIdleAtMove(usedAt clock.Instant) bool {
 }
 
 // RecordDial takes the service of a dial that starts, or that a host has accepted. Other routers are tested with it.
-func (s *Selector) RecordDial(service string, isAccepted bool) {
+func (s *Selector) RecordDial(service, host string, isAccepted bool) {
 	if isAccepted || s.healthCheckService == "" {
-		s.healthCheckService = service
+		s.healthCheckService, s.healthCheckHost = service, host
 	}
 }
 
@@ -323,7 +323,7 @@ func (s *Selector) verifyRouter(now clock.Instant, a *Attachment, deadline clock
 	}
 	if hasService && a.healthCheck.IsDue(s.Loop, now, false) {
 		a.PresentToken()
-		resolve := &wirev1.Resolve{Service: s.healthCheckService}
+		resolve := &wirev1.Resolve{Service: s.healthCheckService, Host: s.healthCheckHost}
 		a.SendResolve(now, &a.healthCheck, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 			a.hasOffered = slices.ContainsFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool {
 				return listener.Weight > 0 && !slices.Contains(offer.Reachability.GetGone(), listener.Binding)

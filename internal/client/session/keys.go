@@ -51,8 +51,8 @@ func (s *Session) VerifyStatement(now clock.Instant, service string, encoded []b
 	return statement, err
 }
 
-// VerifyListener returns the statement that holds for offered, or nil.
-func (s *Session) VerifyListener(now clock.Instant, service string, offered *wirev1.OfferedListener) (*wirev1.ListenerStatement, error) {
+// VerifyListener returns the statement that holds for offered, or nil. host is as in Resolve.
+func (s *Session) VerifyListener(now clock.Instant, service, host string, offered *wirev1.OfferedListener) (*wirev1.ListenerStatement, error) {
 	statement, err := s.VerifyStatement(now, service, offered.Statement)
 	if err == nil && offered.Successor != nil {
 		statement, err = token.ApplySuccessor(statement, s.identity.Credentials().ClusterID, offered.Successor)
@@ -61,6 +61,8 @@ func (s *Session) VerifyListener(now clock.Instant, service string, offered *wir
 		return nil, err
 	} else if statement.Binding != offered.Binding {
 		return nil, apierror.New(apierror.Unauthenticated, "the statement names binding=%x, expected %x", statement.Binding, offered.Binding)
+	} else if statement.HostName != host {
+		return nil, apierror.New(apierror.Unauthenticated, "the statement names host=%q, expected %q", statement.HostName, host)
 	}
 	return statement, nil
 }

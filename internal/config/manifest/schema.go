@@ -25,7 +25,7 @@ var ExportedKinds = []apiv1.Kind{
 // omits what the store assigns. An Assertion also has the field "expect".
 var documentFields = map[protoreflect.Name][]string{
 	"Identity":        {"name", "attributes", "admin", "role", "blocked", "staff", "self_enrolled", "public_key"},
-	"Service":         {"name", "attributes", "addresses", "ports", "close_on_session_expiry", "resume_timeout_ms"},
+	"Service":         {"name", "attributes", "addresses", "ports", "addressable", "close_on_session_expiry", "resume_timeout_ms"},
 	"Policy":          {"name", "action", "identities", "services", "routers"},
 	"Router":          {"name", "attributes", "region", "transit", "uplinks", "draining", "public_key", "exchange_key"},
 	"Terminator":      {"name", "service", "router", "target", "forward", "proxy_protocol", "cost", "precedence", "weight", "disabled"},

@@ -43,7 +43,7 @@ func (n fakeNetwork) ListRouters() []routing.RouterStatus         { return n.rou
 func (n fakeNetwork) ListLinks() []routing.LinkStatus             { return slices.Clone(n.links) }
 func (n fakeNetwork) ListTerminators() []routing.TerminatorStatus { return n.terminators }
 
-func (fakeNetwork) FindPath(ids.Router, ids.Service) ([]ids.Router, error) {
+func (fakeNetwork) FindPath(ids.Router, ids.Service, string) ([]ids.Router, error) {
 	return nil, apierror.NoPath
 }
 

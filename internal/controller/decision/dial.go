@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -81,4 +82,18 @@ func (a *Authority) Revalidate(state *State, egress ids.Router, accesses []*wire
 		}
 	}
 	return reply
+}
+
+// CheckHost returns why a caller that may dial the service cannot name host, which is empty if the dial names none.
+// An identity that may not host the service is reported like one that does not exist.
+func (s *State) CheckHost(id ids.Service, host string) error {
+	switch service := s.Snapshot.Service(id); {
+	case host == "" && service.Addressable:
+		return s.NewError(apierror.InvalidArgument, "service %q is addressable, so a dial must name a host", service.Name)
+	case host != "" && !service.Addressable:
+		return s.NewError(apierror.InvalidArgument, "service %q is not addressable, so a dial cannot name host %.256q", service.Name, host)
+	case host != "" && s.Snapshot.FindHost(id, host) == 0:
+		return s.NewError(apierror.NotFound, "host %.256q of service %q is unknown: no identity with that name may bind it", host, service.Name)
+	}
+	return nil
 }

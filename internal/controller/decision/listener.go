@@ -60,10 +60,15 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 	}
 	last := listener.statement.Load()
 	statement, err := a.renewStatement(state, last, service, func(key token.SigningKey, expiryMs int64) []byte {
+		var hostName string
+		if service.Addressable {
+			hostName = state.Snapshot.FormatIdentityName(listener.Host)
+		}
 		return token.Encode(token.SignListenerStatement(key, a.clusterID, &wirev1.ListenerStatement{
 			ServiceId:        service.Id,
 			ServiceName:      service.Name,
 			HostId:           uint32(listener.Host),
+			HostName:         hostName,
 			RouterId:         uint32(listener.Router),
 			Binding:          uint64(listener.Binding),
 			HandshakeKey:     []byte(listener.HandshakeKey),

@@ -83,7 +83,7 @@ func TestDestinationNeedsTargetOfItsProtocol(t *testing.T) {
 // directFleet proposes a direct route, as a ticket does within a region.
 type directFleet struct{ *fleet }
 
-func (f directFleet) FindPath(ingress ids.Router, _ ids.Service) ([]ids.Router, error) {
+func (f directFleet) FindPath(ingress ids.Router, _ ids.Service, _ string) ([]ids.Router, error) {
 	return []ids.Router{ingress, f.findRouter("depot")}, nil
 }
 

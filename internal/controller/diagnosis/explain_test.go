@@ -115,7 +115,7 @@ func (w *world) ListTerminators() []routing.TerminatorStatus {
 	return []routing.TerminatorStatus{{Service: serviceID, Host: serverID, Router: hostRouter, Online: !w.isDead[hostRouter], Allowed: isAllowed}}
 }
 
-func (w *world) FindPath(ingress ids.Router, _ ids.Service) ([]ids.Router, error) {
+func (w *world) FindPath(ingress ids.Router, _ ids.Service, _ string) ([]ids.Router, error) {
 	if !w.hasUplink(ingress) || !w.hasUplink(hostRouter) {
 		return nil, apierror.NoPath
 	}

@@ -127,7 +127,7 @@ func (f *fleet) ListRouters() []routing.RouterStatus         { return f.routers 
 func (f *fleet) ListLinks() []routing.LinkStatus             { return slices.Clone(f.links) }
 func (f *fleet) ListTerminators() []routing.TerminatorStatus { return f.terminators }
 
-func (f *fleet) FindPath(ingress ids.Router, service ids.Service) ([]ids.Router, error) {
+func (f *fleet) FindPath(ingress ids.Router, service ids.Service, _ string) ([]ids.Router, error) {
 	hasUplink := func(router ids.Router) bool {
 		return slices.ContainsFunc(f.links, func(link routing.LinkStatus) bool { return link.Up && link.From == router })
 	}

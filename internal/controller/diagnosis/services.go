@@ -123,7 +123,7 @@ func (v *View) findPath(ingresses []ids.Router, service ids.Service) (path []ids
 	}
 	var directPath []ids.Router
 	for _, ingress := range ingresses {
-		path, err = v.network.FindPath(ingress, service)
+		path, err = v.network.FindPath(ingress, service, "")
 		if err == nil && !v.needsDirectLink(path) {
 			return path, nil
 		}

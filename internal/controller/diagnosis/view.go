@@ -29,8 +29,8 @@ type Network interface {
 	ListRouters() []routing.RouterStatus
 	ListLinks() []routing.LinkStatus
 	ListTerminators() []routing.TerminatorStatus
-	// FindPath returns the route of a dial through ingress, or NO_TERMINATOR or NO_PATH.
-	FindPath(ingress ids.Router, service ids.Service) ([]ids.Router, error)
+	// FindPath returns the route of a dial through ingress, or NO_TERMINATOR or NO_PATH. host is empty unless the service is addressable.
+	FindPath(ingress ids.Router, service ids.Service, host string) ([]ids.Router, error)
 }
 
 // View serves one request. It reads each part of the Network at most once, and is not safe for concurrent use.

@@ -133,7 +133,7 @@ func TestViews(t *testing.T) {
 	if links := f.gateway.ListLinks(); len(links) != 5 || !links[0].Up {
 		t.Errorf("links = %+v, expected 5 that are up", links)
 	}
-	if path, err := f.gateway.FindPath(ingressID, serviceID); err != nil || len(path) != 3 {
+	if path, err := f.gateway.FindPath(ingressID, serviceID, ""); err != nil || len(path) != 3 {
 		t.Errorf("path = %v, error = %v, expected 3 routers", path, err)
 	}
 	records := f.gateway.BuildRecordBatch(10).Puts
@@ -150,7 +150,7 @@ func TestViews(t *testing.T) {
 		t.Errorf("records = %v, expected the deleted one again", records)
 	}
 	f.apply(newDeletion(apiv1.Kind_KIND_POLICY, "bind"))
-	_, err := f.gateway.FindPath(ingressID, serviceID)
+	_, err := f.gateway.FindPath(ingressID, serviceID, "")
 	f.expectError("path without a bind policy", err, apierror.NoTerminator)
 }
 

@@ -130,11 +130,14 @@ func (c *Connection) decideDial(state *decision.State, message *wirev1.RouterMes
 	if err := cmp.Or(checkBatchLength("held", len(dial.Held), maxHeldCount), err); err != nil {
 		return nil, err
 	}
+	if err := c.checkHost(state, service, dial.Host); err != nil {
+		return nil, err
+	}
 	if dial.HasFailed {
 		g.auditDecision(state, "dial", dial.Device, requestOrigin{routerName: c.peer.Name}, dial.Service, apierror.New(apierror.NoPath, "no host of the service answers"))
 	}
 	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
-	offer, err := batch.BuildOffer(service, ids.Binding(dial.Binding))
+	offer, err := batch.BuildOffer(service, dial.Host, ids.Binding(dial.Binding))
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +157,14 @@ func (c *Connection) decideDial(state *decision.State, message *wirev1.RouterMes
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: reply}}, nil
 }
 
+// checkHost is State.CheckHost. A router of v0.4.1 drops the name of the host, so its device must try another.
+func (c *Connection) checkHost(state *decision.State, id ids.Service, host string) error {
+	if service := state.Snapshot.Service(id); service.Addressable && c.lacksFeed() {
+		return state.NewError(apierror.NoTerminator, "service %q is addressable, which needs a later release than v0.4.1 on router %q and on the caller", service.Name, c.peer.Name)
+	}
+	return state.CheckHost(id, host)
+}
+
 func (c *Connection) issueTickets(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
 	g, request := c.gateway, message.GetTickets()
 	if err := cmp.Or(
@@ -166,11 +177,12 @@ func (c *Connection) issueTickets(state *decision.State, message *wirev1.RouterM
 	if c.lacksFeed() {
 		reply = batch.JudgeHeld(request.Held)
 	}
-	for _, id := range request.ServiceIds {
+	hosts := append(request.Hosts, make([]string, len(request.ServiceIds))...)
+	for index, id := range request.ServiceIds {
 		if state.Snapshot.Service(ids.Service(id)) == nil {
 			continue
 		}
-		offer, err := batch.BuildOffer(ids.Service(id), 0)
+		offer, err := batch.BuildOffer(ids.Service(id), hosts[index], 0)
 		if err != nil {
 			return nil, err
 		}

@@ -81,13 +81,13 @@ func (g *Gateway) ListIngressEpochs() (epochs []IngressEpoch) {
 }
 
 // FindPath returns the best route of a dial through ingress, or NO_TERMINATOR or NO_PATH. It checks neither the dial policy nor the lease.
-func (g *Gateway) FindPath(ingress ids.Router, service ids.Service) (path []ids.Router, err error) {
+func (g *Gateway) FindPath(ingress ids.Router, service ids.Service, host string) (path []ids.Router, err error) {
 	state := g.ReadState()
 	if state.Snapshot.Service(service) == nil {
 		return nil, apierror.New(apierror.NoTerminator, "service_id=%d does not exist", service)
 	}
 	batch := g.network.NewTicketBatch(&state, g.Authority, ingress)
-	offer, err := batch.BuildOffer(service, 0)
+	offer, err := batch.BuildOffer(service, host, 0)
 	if err != nil {
 		return nil, err
 	}

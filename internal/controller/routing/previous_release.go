@@ -64,7 +64,7 @@ func summarizeCandidates(id ids.Service, candidates []*candidate) *wirev1.Servic
 
 // SummarizeChange returns change in the form of v0.4.1.
 func (n *Network) SummarizeChange(state *decision.State, change *wirev1.ServiceChange) *wirev1.ServiceChange {
-	summary := n.readSelection(state, ids.Service(change.ServiceId)).summarize().CloneVT()
+	summary := n.readSelection(state, ids.Service(change.ServiceId), "").summarize().CloneVT()
 	for _, record := range change.Records {
 		hash := protocol.HashTerminator(ids.Binding(record.Binding), ids.Router(record.EgressId))
 		if discovery.IsOffline(record) && !slices.Contains(summary.LostTerminators, hash) {

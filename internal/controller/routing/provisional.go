@@ -51,10 +51,10 @@ func (n *Network) ListProvisionalServices(state *decision.State) (statuses []Ter
 
 // describeTerminators accepts nil, and requires Network.mutex.
 func (s *serviceState) describeTerminators(state *decision.State) (statuses []TerminatorStatus) {
-	if s == nil {
+	if s == nil || isAddressable(state, s.id) {
 		return nil
 	}
-	for _, shared := range s.listeners {
+	for shared := range s.listeners.all() {
 		for _, announced := range shared.terminators {
 			statuses = announced.appendStatus(statuses, state)
 		}

@@ -200,7 +200,7 @@ func (a *announcer) markDenied(state *decision.State, key recordKey) {
 // markEarlyServices marks every terminator of earlyServices.
 func (n *Network) markEarlyServices() {
 	for id := range n.announcer.earlyServices {
-		for _, shared := range n.getOrCreateService(id).listeners {
+		for shared := range n.getOrCreateService(id).listeners.all() {
 			for _, announced := range shared.terminators {
 				n.markChanged(announced)
 			}
@@ -223,6 +223,7 @@ func (n *Network) collectRecords(now clock.Instant, state *decision.State) (chan
 	n.markEarlyServices()
 	n.recheckDenied(state)
 	a.releaseScores(now)
+	maps.DeleteFunc(a.changed, func(key recordKey, _ struct{}) bool { return isAddressable(state, key.service) })
 	for _, key := range slices.SortedFunc(maps.Keys(a.changed), compareRecordKeys) {
 		record := n.readRecord(now, key)
 		if !discovery.IsOffline(record) && !n.findTerminator(key).isAllowed(state) {

@@ -121,7 +121,7 @@ func (n *testNetwork) readState() *decision.State {
 
 func (n *testNetwork) buildOffer(ingress uint32, binding ids.Binding) (Offer, error) {
 	batch := n.NewTicketBatch(n.readState(), n, ids.Router(ingress))
-	offer, err := batch.BuildOffer(testService, binding)
+	offer, err := batch.BuildOffer(testService, "", binding)
 	n.check(err)
 	return offer, batch.CheckOffer(&offer)
 }

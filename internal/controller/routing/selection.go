@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 
@@ -55,7 +56,10 @@ func (s *selection) isCurrent(state *decision.State) bool {
 }
 
 // readSelection returns the selection for a ticket. One that is issued during the warm-up is checked after it.
-func (n *Network) readSelection(state *decision.State, id ids.Service) *selection {
+func (n *Network) readSelection(state *decision.State, id ids.Service, host string) *selection {
+	if host != "" || isAddressable(state, id) {
+		return n.selectHost(state, id, host)
+	}
 	if service := n.findService(id); service != nil && !n.IsWarmingUp() {
 		if current := service.selection.Load(); current.isCurrent(state) {
 			return current
@@ -69,15 +73,15 @@ func (n *Network) readSelection(state *decision.State, id ids.Service) *selectio
 	service := n.getOrCreateService(id)
 	if !service.selection.Load().isCurrent(state) {
 		n.recordRevokedHosts(state, service)
-		service.selection.Store(n.buildSelection(state, service))
+		service.selection.Store(n.buildSelection(state, id, service.listeners.all()))
 	}
 	return service.selection.Load()
 }
 
-func (n *Network) buildSelection(state *decision.State, service *serviceState) *selection {
+func (n *Network) buildSelection(state *decision.State, id ids.Service, listeners iter.Seq[*listener]) *selection {
 	built := &selection{index: state.Snapshot.Index(), accessVersion: state.Snapshot.AccessVersion(), blocks: state.Blocks, regions: map[uint32]region{}}
-	built.summarize = sync.OnceValue(func() *wirev1.ServiceChange { return summarizeCandidates(service.id, built.candidates) })
-	for _, shared := range service.listeners {
+	built.summarize = sync.OnceValue(func() *wirev1.ServiceChange { return summarizeCandidates(id, built.candidates) })
+	for shared := range listeners {
 		member := &candidate{listener: &shared.Listener}
 		for _, announced := range shared.terminators {
 			switch through := announced.newEgress(); {
@@ -90,7 +94,7 @@ func (n *Network) buildSelection(state *decision.State, service *serviceState) *
 			}
 		}
 		if len(member.egresses) > 0 {
-			member.settings = state.Snapshot.FindListenerSettings(service.id, shared.Host, shared.Terminator)
+			member.settings = state.Snapshot.FindListenerSettings(id, shared.Host, shared.Terminator)
 			member.sortEgresses()
 			built.candidates = append(built.candidates, member)
 		}

@@ -56,13 +56,13 @@ type terminator struct {
 type listener struct {
 	decision.Listener
 	// terminators is guarded by Network.mutex, and is never empty.
-	terminators map[ids.Router]*terminator
+	terminators []*terminator
 }
 
 // serviceState outlasts its last listener by hostReturnTimeout. It is guarded by Network.mutex, except for selection.
 type serviceState struct {
 	id        ids.Service
-	listeners map[decision.ListenerClaim]*listener
+	listeners listenerIndex
 	// name outlasts the deletion of the service. It is empty until a state has had the service.
 	name string
 	// changedAt is the last change of presence, and lostAt when the service last lost a listener or a revoked host was permitted again, or 0.
@@ -84,7 +84,7 @@ func (n *Network) findService(id ids.Service) *serviceState {
 
 func (n *Network) getOrCreateService(id ids.Service) *serviceState {
 	if n.findService(id) == nil {
-		n.watchedServices[id] = &serviceState{id: id, listeners: map[decision.ListenerClaim]*listener{}}
+		n.watchedServices[id] = &serviceState{id: id, listeners: listenerIndex{}}
 		n.services.Store(id, n.watchedServices[id])
 	}
 	return n.findService(id)
@@ -166,7 +166,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 		claim.Proof = string(presence.Proof)
 	}
 	added := &terminator{
-		key: key, listener: service.listeners[claim], router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
+		key: key, listener: service.listeners.find(&claim), router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
 		incarnation: router.incarnation, version: presence.Version, isSlow: presence.IsSlow, hostRoundTripMs: presence.HostRoundTripMs,
 		targetProtocol: presence.TargetProtocol, location: HostLocation{presence.HostRegion, presence.DistanceTier},
 	}
@@ -182,11 +182,12 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 		service.lostAt = n.readClock()
 	}
 	if added.listener == nil {
-		added.listener = &listener{Listener: decision.Listener{ListenerClaim: claim}, terminators: map[ids.Router]*terminator{}}
-		service.listeners[claim] = added.listener
+		added.listener = &listener{Listener: decision.Listener{ListenerClaim: claim}}
+		service.listeners.add(added.listener)
 	}
 	router.terminators[key] = added
-	added.listener.terminators[router.id] = added
+	added.listener.removeEgress(router)
+	added.listener.terminators = append(added.listener.terminators, added)
 	if existing != nil && existing.differsOnlyInScore(added) {
 		n.announcer.markScored(added.getRecordKey())
 	} else {
@@ -217,8 +218,8 @@ func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
 		service.removedAccesses = append(service.removedAccesses[max(0, len(service.removedAccesses)+1-maxRemovedAccesses):], removed.listener.NewAccess(router.id))
 	}
 	delete(router.terminators, key)
-	delete(removed.listener.terminators, router.id)
+	removed.listener.removeEgress(router)
 	if len(removed.listener.terminators) == 0 {
-		delete(service.listeners, removed.listener.ListenerClaim)
+		service.listeners.remove(removed.listener)
 	}
 }

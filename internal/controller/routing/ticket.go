@@ -60,17 +60,19 @@ type Offer struct {
 }
 
 // BuildOffer lists the listeners of a service that exists, by precedence and nearness. The ticket
-// also lists binding if that is online. The only error is that of a controller that cannot sign.
-func (b *TicketBatch) BuildOffer(id ids.Service, binding ids.Binding) (Offer, error) {
+// also lists binding if that is online. host is as in Ticket. The only error is that of a controller that cannot sign.
+func (b *TicketBatch) BuildOffer(id ids.Service, host string, binding ids.Binding) (Offer, error) {
 	service := b.state.Snapshot.Service(id)
 	statement, err := b.signer.SignService(b.state, service)
 	if err != nil {
 		return Offer{}, err
 	}
-	listeners := b.network.readSelection(b.state, id)
+	listeners := b.network.readSelection(b.state, id, host)
 	offer := Offer{selection: listeners, Ticket: &wirev1.Ticket{
 		ServiceId:            service.Id,
 		ServiceName:          service.Name,
+		Host:                 host,
+		IsAddressable:        service.Addressable,
 		ExpiryMs:             statement.ExpiryMs,
 		ServiceStatement:     statement.Encoded,
 		IsPartial:            len(listeners.candidates) > discovery.TicketSize,
@@ -223,6 +225,9 @@ func (b *TicketBatch) CheckOffer(offer *Offer) error {
 	name := offer.Ticket.ServiceName
 	if offer.hasListener {
 		return b.state.NewError(apierror.NoPath, "router %q has no path to a terminator of service %q", b.state.Snapshot.Router(b.ingress.id).GetName(), name)
+	}
+	if offer.Ticket.Host != "" {
+		return b.newOfflineError(offer)
 	}
 	err := apierror.New(apierror.NoTerminator, "service %q has no online terminator", name).WithIndex(b.state.Snapshot.Index())
 	b.network.mutex.Lock()

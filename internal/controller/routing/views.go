@@ -167,7 +167,7 @@ func (t *terminator) appendStatus(statuses []TerminatorStatus, state *decision.S
 		Instance:       t.instance,
 		Online:         t.router.view.Load().isAlive && !t.isOrphaned && !t.isUnhealthy,
 		Allowed:        state.Allows(&access),
-		Provisional:    claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, t.router.id, t.instance),
+		Provisional:    claim.Host != 0 && !isAddressable(state, claim.Service) && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, t.router.id, t.instance),
 		TargetProtocol: t.targetProtocol,
 		Location:       t.location,
 	})

@@ -27,7 +27,8 @@ func (s *Snapshot) hasPreparedPart(transaction *apiv1.Transaction) bool {
 		if settings := object.GetClusterSettings(); settings != nil {
 			return settings.VoterPlacement != apiv1.Placement_PLACEMENT_UNSPECIFIED
 		}
-		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil || object.GetOidcProvider().GetJwks() != "" || hasWeight(object)
+		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil || object.GetOidcProvider().GetJwks() != "" || hasWeight(object) ||
+			object.GetService().GetAddressable()
 	}
 	isBlock := func(update *apiv1.Update) bool { return update.GetSetBlocked() != nil }
 	isPreparedDelete := func(reference *apiv1.Reference) bool {
@@ -77,7 +78,7 @@ func (e *edit) prepareAndDelete() error {
 // preparePuts runs between the deletes and the puts. A second run changes no outcome.
 func (e *edit) preparePuts() error {
 	for _, object := range e.transaction.Puts {
-		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object),
+		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object), e.checkAddressableSupported(object),
 			e.checkRouterKeySupported(object.GetEnrollmentKey()), e.preparePlacement(object.GetClusterSettings()), e.checkResumeTimeoutSupported(object.GetService()))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)

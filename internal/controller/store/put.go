@@ -127,7 +127,8 @@ func (e *edit) putObject(object *apiv1.Object) error {
 }
 
 func (e *edit) canRecord(record *apiv1.TerminatorRecord) bool {
-	return e.CanBind(ids.Identity(record.HostId), ids.Service(record.ServiceId)) && e.routers.rows.Get(record.RouterId) != nil
+	service := ids.Service(record.ServiceId)
+	return e.CanBind(ids.Identity(record.HostId), service) && !e.Service(service).Addressable && e.routers.rows.Get(record.RouterId) != nil
 }
 
 // keepIfEmpty returns given, or stored if given is empty.

@@ -161,7 +161,7 @@ func (d *Device) handleResolve(now clock.Instant, message *wirev1.DeviceMessage,
 	case d.loginCount > 0 && len(d.heldResolves) < maxHeldResolveCount && d.client.SessionExpiryMs() <= d.server.pool.ClusterTimeMs():
 		d.heldResolves = append(d.heldResolves, message)
 	default:
-		d.server.listLocalListeners(now, message.GetResolve().GetService())
+		d.server.listLocalListeners(now, message.GetResolve().GetService(), message.GetResolve().GetHost())
 		d.client.Resolve(now, message.GetResolve(), func(offer *wirev1.Offer, failure *apiv1.Error) {
 			d.reply(message.RequestId, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Offer{Offer: offer}}, failure)
 		})

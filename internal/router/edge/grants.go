@@ -74,14 +74,14 @@ func (d *Device) resolveGrant(request *wirev1.BindRequest, reply *wirev1.Control
 	return grant, failure
 }
 
-// publishBind makes a terminator that grant has allowed reachable before any controller lists it.
-func (d *Device) publishBind(now clock.Instant, request *wirev1.BindRequest, grant *wirev1.BindReply) {
+// publishBind makes a terminator that grant has allowed reachable before any controller lists it. statement is that of grant.
+func (d *Device) publishBind(now clock.Instant, request *wirev1.BindRequest, grant *wirev1.BindReply, statement *wirev1.ListenerStatement) {
 	s, binding := d.server, ids.Binding(request.Binding)
+	s.ingress.HandleBind(now, statement, binding)
 	if retained := d.findPredecessorGrant(request); retained != nil && retained.ServiceId == grant.ServiceId {
 		s.egress.SetPredecessor(now, binding, ids.Binding(request.Predecessor))
 	}
-	statement := newRetainedGrant(0, grant).statement
-	s.ingress.ListLocally(now, ids.Service(grant.ServiceId), s.egress.ListLocally(binding, grant.Statement, statement), grant.Index, statement.ExpiryMs)
+	s.ingress.ListLocally(now, statement, s.egress.ListLocally(binding, grant.Statement, statement), grant.Index)
 }
 
 // HandleChanges ends the retained grants whose addresses and ports changes may have outdated.

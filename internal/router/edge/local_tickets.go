@@ -19,20 +19,20 @@ func (s *Server) indexGrants(clock.Instant) {
 	}
 }
 
-// listLocalListeners builds a ticket from the listeners at this router, if the ingress has none for the service with name.
-func (s *Server) listLocalListeners(now clock.Instant, name string) {
-	if s.ingress.HasTicket(name) || s.pool.IsAvailable() {
+// listLocalListeners builds a ticket from the listeners at this router, if the ingress has none for the service with name and host.
+func (s *Server) listLocalListeners(now clock.Instant, name, host string) {
+	if s.ingress.HasTicket(name, host) || s.pool.IsAvailable() {
 		return
 	}
 	for _, binding := range slices.Sorted(slices.Values(s.localBindings[name])) {
 		retained, isRetained := s.grants.Get(binding)
-		if !isRetained {
+		if !isRetained || retained.statement.HostName != host {
 			continue
 		}
 		statement := retained.statement
 		if listed := s.egress.ListLocally(s.egress.FindOnline(binding), retained.Statement, statement); listed != nil {
 			s.ingress.StartLocalTicket(now, statement, retained.Index)
-			s.ingress.ListLocally(now, ids.Service(retained.ServiceId), listed, retained.Index, statement.ExpiryMs)
+			s.ingress.ListLocally(now, statement, listed, retained.Index)
 		}
 	}
 }

@@ -117,14 +117,14 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
 		grant, failure := d.resolveGrant(request, reply)
 		if grant != nil && !pending.isCancelled {
+			statement := newRetainedGrant(0, grant).statement
 			failure = apierror.ToProto(d.server.egress.Bind(now, host, request.Service, &wirev1.Presence{
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
 				Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
-				TargetProtocol: request.TargetProtocol, HostRegion: request.HostRegion, DistanceTier: request.DistanceTier,
+				TargetProtocol: request.TargetProtocol, HostRegion: request.HostRegion, DistanceTier: request.DistanceTier, IsAddressable: statement.HostName != "",
 			}, grant))
 			if failure == nil {
-				d.server.ingress.HandleBind(now, ids.Service(grant.ServiceId), ids.Binding(request.Binding))
-				d.publishBind(now, request, grant)
+				d.publishBind(now, request, grant, statement)
 			}
 		} else if failure != nil {
 			d.server.egress.HandleBindRefusal(now, host, ids.Binding(request.Binding), failure)

@@ -64,6 +64,8 @@ type Client struct {
 	resumedBindings bindingTimes
 	// refreshedBindings is that without Resolve.is_fallback. The device dials no listener that was disabled before.
 	refreshedBindings bindingTimes
+	// namedBindings holds the listeners whose last offer was for a named host.
+	namedBindings bindingTimes
 }
 
 // Attach adds a device's connection. checkRequest is called before each request to a controller that the device causes.

@@ -24,6 +24,7 @@ const (
 type dialKey struct {
 	name    string
 	service ids.Service
+	host    string
 	binding ids.Binding
 	// hasFailed and prefersLeader are as in Resolve.
 	hasFailed, prefersLeader bool
@@ -42,7 +43,7 @@ func (c *Client) askController(now clock.Instant, key dialKey, finish controller
 
 func (c *Client) addWaiter(now clock.Instant, key dialKey, finish controllers.ReplyHandler) {
 	key.token = c.session.token
-	waitingSize := c.waitingSize + waiterOverhead + len(key.name)
+	waitingSize := c.waitingSize + waiterOverhead + len(key.name) + len(key.host)
 	isFirst := !c.waiters.Has(key)
 	refusal := checkBudget("waiting_size", waitingSize, maxWaitingSize)
 	if refusal == nil && isFirst {
@@ -78,7 +79,7 @@ func (c *Client) finishWaiters(now clock.Instant, key dialKey, coveredCount int,
 		waiters = waiters[:coveredCount]
 		c.sendDial(now, key, new(controllers.Opinions), nil)
 	}
-	c.waitingSize -= len(waiters) * (waiterOverhead + len(key.name))
+	c.waitingSize -= len(waiters) * (waiterOverhead + len(key.name) + len(key.host))
 	for _, finish := range waiters {
 		if !c.isDetached {
 			finish(now, answer)
@@ -89,9 +90,9 @@ func (c *Client) finishWaiters(now clock.Instant, key dialKey, coveredCount int,
 func (c *Client) newDialRequest(key dialKey) *wirev1.DialRequest {
 	request := &wirev1.DialRequest{
 		Device: c.device, Token: key.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding),
-		MinIndex: max(c.session.minIndex, c.session.tokenIndex), HasFailed: key.hasFailed,
+		MinIndex: max(c.session.minIndex, c.session.tokenIndex), HasFailed: key.hasFailed, Host: key.host,
 	}
-	if cached := cmp.Or(c.ingress.tickets.byID.Get(key.service), c.ingress.tickets.byName[key.name]); cached != nil {
+	if cached := cmp.Or(c.ingress.tickets.byID.Get(ticketKey{key.service, key.host}), c.ingress.tickets.byName[ticketName{key.name, key.host}]); cached != nil {
 		request.Held = cached.appendHeld(nil)
 	}
 	return request
@@ -114,7 +115,7 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 					answer = controllers.NewErrorReply(newError(apierror.Unavailable, "controllers with diverged histories have given service_id=%d to two services", stored.id))
 				case len(stored.listeners) == 0:
 					// The feed denies every listener of a controller that is behind.
-					answer = controllers.NewErrorReply(newError(apierror.NoTerminator, "service %q has no online terminator", stored.name))
+					answer = controllers.NewErrorReply(newError(apierror.NoTerminator, "%s has no online terminator", stored.getName()))
 				default:
 					granted = answer
 				}
@@ -131,7 +132,7 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 }
 
 func (c *ticketCache) storeDialReply(now, requestedAt clock.Instant, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
-	stored := c.getOrCreate(now, ids.Service(reply.Ticket.ServiceId))
+	stored := c.getOrCreate(now, getTicketKey(reply.Ticket))
 	unlisted := indexRecords(append(reply.HeldRecords, deriveHeldRecords(request.Held, reply.Verdicts)...))
 	stored.store(now, &ticketAnswer{Ticket: reply.Ticket, index: reply.Index, unlisted: unlisted})
 	c.routes.store(now, reply.Routes, false)
@@ -159,7 +160,7 @@ func (s *service) mayFailDial(answer *wirev1.Ticket) bool {
 
 // readDialAnswer returns the stored ticket of an answer to askController, or else its error.
 func (c *Client) readDialAnswer(answer *wirev1.ControllerMessage) (*service, *apiv1.Error) {
-	if granted := c.ingress.tickets.byID.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId())); granted != nil {
+	if granted := c.ingress.tickets.byID.Get(getTicketKey(answer.GetDial().GetTicket())); granted != nil {
 		return granted, nil
 	}
 	return nil, cmp.Or(answer.GetError(), newError(apierror.Internal, "the controller's answer to a dial has no ticket"))

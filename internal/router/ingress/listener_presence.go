@@ -87,7 +87,7 @@ func (l *listener) locateIfOmitted(now clock.Instant) {
 	}
 	l.isLocating = true
 	client := l.circuits[l.Random.IntN(len(l.circuits))].client
-	request := client.newDialRequest(dialKey{service: l.service.id, binding: l.binding, token: client.session.token})
+	request := client.newDialRequest(dialKey{service: l.service.id, host: l.service.host, binding: l.binding, token: client.session.token})
 	requestedAt := now
 	l.pool.Call(now, controllers.Call{
 		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: client.device,

@@ -12,16 +12,18 @@ import (
 // StartLocalTicket gives a service that has no ticket an empty one, for ListLocally. statement is from a bind at index.
 func (t *Ingress) StartLocalTicket(now clock.Instant, statement *wirev1.ListenerStatement, index uint64) {
 	id := ids.Service(statement.ServiceId)
-	if cached := t.tickets.getOrCreate(now, id); cached.index == 0 {
+	if cached := t.tickets.getOrCreate(now, getStatementKey(statement)); cached.index == 0 {
 		cached.store(now, &ticketAnswer{index: index, Ticket: &wirev1.Ticket{
-			ServiceId: statement.ServiceId, ServiceName: statement.ServiceName, ExpiryMs: statement.ExpiryMs,
+			ServiceId: statement.ServiceId, ServiceName: statement.ServiceName, ExpiryMs: statement.ExpiryMs, IsAddressable: statement.HostName != "",
 			CloseOnSessionExpiry: t.pool.Feed.FindService(id).ClosesOnSessionExpiry,
 		}})
 	}
 }
 
-// HasTicket reports whether the cache has the service with name.
-func (t *Ingress) HasTicket(name string) bool { return t.tickets.byName[name] != nil }
+// HasTicket reports whether the cache has the service with name. host is as in Resolve.
+func (t *Ingress) HasTicket(name, host string) bool {
+	return t.tickets.byName[ticketName{name, host}] != nil
+}
 
 // retainHostedTickets prefetches those of the terminators that the router hosts, which have no bind to take a statement from.
 // It leaves half of the prefetched tickets to the router's devices.

@@ -92,7 +92,7 @@ func newIdleTicket(t *testing.T) (*ticketSource, *service) {
 	s.ingress.tickets.retain(s.now, []uint32{1}, true)
 	s.runFor(time.Millisecond)
 	s.answerRequest(0, newRecord(1, 1), newRecord(2, 1))
-	cached := s.ingress.tickets.byID.Get(1)
+	cached := s.ingress.tickets.byID.Get(ticketKey{id: 1})
 	cached.listeners[0].routes.replaceRoutes(s.now, []*wirev1.Route{{Routers: []uint32{1, 3, 2}}})
 	return s, cached
 }

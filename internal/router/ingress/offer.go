@@ -31,6 +31,11 @@ func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Bindin
 		offer.Reachability = cached.describeReachability()
 	}
 	for _, listed := range cached.listeners {
+		if cached.host != "" {
+			c.namedBindings.record(now, listed.binding)
+		} else {
+			delete(c.namedBindings, listed.binding)
+		}
 		if listed.isOffered() && (listed.successor == nil || c.acceptsSuccessors) {
 			offer.Listeners = append(offer.Listeners, listed.describeReturn(now, &wirev1.OfferedListener{
 				Binding: uint64(listed.binding), Statement: listed.statement, Rank: listed.computeRank(), Weight: listed.weight, HedgeGroup: listed.hedgeGroup,

@@ -11,7 +11,7 @@ import (
 // may refuse.
 
 // watchOffer marks the listeners of offer whose next open may be refused. It promises the device an OfferOutdated.
-func (c *Client) watchOffer(now clock.Instant, offer *wirev1.Offer) {
+func (c *Client) watchOffer(now clock.Instant, offer *wirev1.Offer, host string) {
 	t := c.ingress
 	offer.IsWatched = true
 	for _, offered := range offer.Listeners {
@@ -19,7 +19,7 @@ func (c *Client) watchOffer(now clock.Instant, offer *wirev1.Offer) {
 		offered.IsSuspect = target.shouldHoldOpens(now)
 		t.sendLoad(now, c, target, protocol.Flow{}, protocol.FlagUrgent)
 	}
-	t.tickets.byID.Get(ids.Service(offer.ServiceId)).offerHolders.Set(c, c)
+	t.tickets.byID.Get(ticketKey{ids.Service(offer.ServiceId), host}).offerHolders.Set(c, c)
 }
 
 // outdateOffers follows a change of a listener. It costs at most one message for each offer that was sent.
@@ -38,7 +38,7 @@ func (s *service) outdateOffersOf(holders []*Client) {
 	for _, holder := range holders {
 		s.offerHolders.Delete(holder)
 		if !holder.isDetached {
-			notice := &wirev1.EdgeMessage_OfferOutdated{OfferOutdated: &wirev1.OfferOutdated{ServiceId: uint32(s.id)}}
+			notice := &wirev1.EdgeMessage_OfferOutdated{OfferOutdated: &wirev1.OfferOutdated{ServiceId: uint32(s.id), Host: s.host}}
 			holder.conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, &wirev1.EdgeMessage{Body: notice})
 		}
 	}

@@ -30,11 +30,11 @@ func (c *Client) handleOpen(now clock.Instant, request *open) {
 		c.SendClose(channel, refusal, true)
 		return
 	}
-	key := dialKey{service: request.header.Service}
+	key := dialKey{service: request.header.Service, host: c.findHost(binding)}
 	if _, isResumed := c.resumedBindings[binding]; isResumed {
 		key.binding = binding
 	}
-	cached := t.tickets.byID.Get(key.service)
+	cached := t.tickets.byID.Get(ticketKey{key.service, key.host})
 	request.allowedIndex = c.findAllowedIndex(now, cached)
 	_, isRefused := c.findRefusal(binding, request.allowedIndex)
 	isAllowed := request.allowedIndex != 0 && !isRefused && !cached.findListener(binding).hasDeniedPass()

@@ -11,7 +11,7 @@ import (
 // until it is used, so only a new answer shows that a device gains from moving to this router.
 func (c *Client) sendOffer(now clock.Instant, request *wirev1.Resolve, offer *wirev1.Offer, reply func(*wirev1.Offer, *apiv1.Error)) {
 	if request.WatchesOffer && !request.NeedsProbe {
-		c.watchOffer(now, offer)
+		c.watchOffer(now, offer, request.Host)
 	}
 	pendingCount := 0
 	for _, offered := range offer.Listeners {

@@ -53,6 +53,6 @@ func TestProbesWithoutLinkCostNoCredit(t *testing.T) {
 
 func (f *fixture) storeListener(binding uint64) *listener {
 	ticket := &wirev1.Ticket{Listeners: []*wirev1.TicketListener{{Binding: binding, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}}}
-	f.ingress.tickets.getOrCreate(f.now, 1).store(f.now, &ticketAnswer{Ticket: ticket})
+	f.ingress.tickets.getOrCreate(f.now, ticketKey{id: 1}).store(f.now, &ticketAnswer{Ticket: ticket})
 	return f.ingress.tickets.listeners[ids.Binding(binding)]
 }

@@ -20,8 +20,8 @@ func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(
 	c.acceptsSuccessors = request.AcceptsSuccessors
 	c.session.minIndex = max(c.session.minIndex, request.MinIndex)
 	t := c.ingress
-	binding := ids.Binding(request.Binding)
-	if cached := c.findUsableTicket(t.tickets.byName[request.Service]); cached != nil {
+	binding, name := ids.Binding(request.Binding), ticketName{request.Service, request.Host}
+	if cached := c.findUsableTicket(t.tickets.byName[name]); cached != nil && !cached.mayBeOutdated(binding) {
 		cached.rankIfOutdated(now)
 		cached.probeRetainedListeners(now)
 		if canOffer := cached.canOffer(binding); !request.SkipCache && !t.DisableTicketCache && (canOffer || cached.missingAt.isRecent(now, binding)) {
@@ -35,16 +35,18 @@ func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(
 			return
 		}
 	}
-	c.askController(now, dialKey{name: request.Service, binding: binding, hasFailed: request.HasFailed, prefersLeader: request.PrefersLeader}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
+	c.askController(now, dialKey{name: request.Service, host: request.Host, binding: binding, hasFailed: request.HasFailed, prefersLeader: request.PrefersLeader}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
 		granted, failure := c.readDialAnswer(answer)
-		known := c.findUsableTicket(t.tickets.byName[request.Service])
+		known := c.findUsableTicket(t.tickets.byName[name])
 		switch isAnswered := granted != nil || apierror.Code(failure.Code) == apierror.NoTerminator; {
 		case known != nil && isAnswered && binding != 0 && !known.canOffer(binding):
 			known.missingAt.record(now, binding)
+			known.locateHost(now)
 			c.sendOffer(now, request, c.newOffer(now, known, binding), reply)
 		case known != nil && !isAnswered && !controllers.IsDenial(failure) && !t.DisableTicketCache && known.canOffer(binding):
 			c.sendOffer(now, request, c.newOffer(now, known, binding), reply)
 		case granted == nil:
+			known.locateHost(now)
 			reply(nil, failure)
 		default:
 			c.session.resolvedService, c.session.resolvedIndex, c.session.resolvedAt = granted.id, c.selectAllowedIndex(granted, answer), now

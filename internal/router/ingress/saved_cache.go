@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -20,7 +19,7 @@ func (t *Ingress) ExportCache(saved *wirev1.SavedCache) {
 
 func (s *service) exportTicket() *wirev1.SavedTicket {
 	saved := &wirev1.SavedTicket{Index: s.index, Ticket: &wirev1.Ticket{
-		ServiceId: uint32(s.id), ServiceName: s.name, ExpiryMs: s.expiryMs,
+		ServiceId: uint32(s.id), ServiceName: s.name, Host: s.host, IsAddressable: s.isAddressable, ExpiryMs: s.expiryMs,
 		CloseOnSessionExpiry: s.closesOnSessionExpiry, ServiceStatement: s.statement.encoded,
 	}}
 	for hash, distanceUs := range s.cache.distancesUs {
@@ -76,7 +75,7 @@ func (e *routeEntry) exportRoutes() *wirev1.RouteEntry {
 // RestoreCache applies the result of an earlier start's ExportCache to an ingress that no controller has answered.
 func (t *Ingress) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
 	for _, ticket := range saved.Tickets {
-		cached := t.tickets.getOrCreate(now, ids.Service(ticket.Ticket.GetServiceId()))
+		cached := t.tickets.getOrCreate(now, getTicketKey(ticket.Ticket))
 		cached.store(now, &ticketAnswer{Ticket: ticket.Ticket, index: ticket.Index})
 		for _, listed := range ticket.Listeners {
 			deriveListedRecords(&wirev1.Ticket{Listeners: []*wirev1.TicketListener{listed.Listener}})

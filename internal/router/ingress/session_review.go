@@ -102,7 +102,7 @@ func (c *Client) listServices(now clock.Instant) (hasGained bool) {
 
 // isAwaited reports whether the ticket with id has been asked for, and has not arrived.
 func (c *ticketCache) isAwaited(id uint32) bool {
-	cached := c.byID.Get(ids.Service(id))
+	cached := c.byID.Get(ticketKey{id: ids.Service(id)})
 	return cached != nil && cached.index == 0
 }
 

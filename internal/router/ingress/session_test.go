@@ -149,7 +149,7 @@ func (f *fixture) openFlaggedCircuit() { f.openFlaggedCircuitAt(1) }
 func (f *fixture) openFlaggedCircuitAt(index uint64) {
 	listed := &wirev1.TicketListener{Binding: 1, Weight: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}
 	ticket := &wirev1.Ticket{ServiceId: 1, CloseOnSessionExpiry: true, Listeners: []*wirev1.TicketListener{listed}}
-	f.ingress.tickets.getOrCreate(f.now, 1).store(f.now, &ticketAnswer{Ticket: ticket, index: index})
+	f.ingress.tickets.getOrCreate(f.now, ticketKey{id: 1}).store(f.now, &ticketAnswer{Ticket: ticket, index: index})
 	f.client.addCircuit(f.now, f.ingress.tickets.listeners[1], 1, index)
 }
 

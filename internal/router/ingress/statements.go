@@ -52,7 +52,7 @@ func (s *service) storeStatement(now clock.Instant, index uint64, encoded []byte
 		return
 	}
 	targets := s.listeners
-	if !isFirst {
+	if !isFirst && s.host == "" {
 		targets = s.listKnownListeners()
 	}
 	for _, target := range targets {

@@ -9,7 +9,7 @@ import (
 
 func TestNewSignatureAloneIsNotSentToListeners(t *testing.T) {
 	f := newFixture(t)
-	cached := f.ingress.tickets.getOrCreate(f.now, 1)
+	cached := f.ingress.tickets.getOrCreate(f.now, ticketKey{id: 1})
 	for index, testCase := range []struct {
 		name           string
 		ports          []string

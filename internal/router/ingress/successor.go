@@ -14,9 +14,9 @@ import (
 // Two kinds of listener join a ticket before a controller lists them: one that has bound at this router, and the
 // successor of one that the ticket has. Each expires with the statement that it has got, and the feed judges it like any other.
 
-// ListLocally adds a listener that has bound at this router to the cached ticket of id. index and expiryMs are those of its statement.
-func (t *Ingress) ListLocally(now clock.Instant, id ids.Service, listed *wirev1.TicketListener, index uint64, expiryMs int64) {
-	cached := t.tickets.byID.Get(id)
+// ListLocally adds a listener that has bound at this router to the cached ticket. statement is from its bind at index.
+func (t *Ingress) ListLocally(now clock.Instant, statement *wirev1.ListenerStatement, listed *wirev1.TicketListener, index uint64) {
+	cached := t.tickets.byID.Get(getStatementKey(statement))
 	// Only the feed has the listener's settings.
 	if cached == nil || cached.index == 0 || listed == nil || t.pool.Feed.Index() < index {
 		return
@@ -24,8 +24,8 @@ func (t *Ingress) ListLocally(now clock.Instant, id ids.Service, listed *wirev1.
 	if cached.cutoff != nil && t.pool.IsAvailable() {
 		return
 	}
-	listed.Settings = t.pool.Feed.FindSettings(id, ids.Identity(listed.HostId), 0)
-	if cached.addUnlisted(now, listed, index, expiryMs) != nil {
+	listed.Settings = t.pool.Feed.FindSettings(cached.id, ids.Identity(listed.HostId), 0)
+	if cached.addUnlisted(now, listed, index, statement.ExpiryMs) != nil {
 		local := []*wirev1.Route{{Routers: []uint32{uint32(t.Self)}}}
 		t.routes.store(now, []*wirev1.RouteEntry{{Key: &wirev1.RouteKey{First: uint32(t.Self)}, Routes: local}}, false)
 		cached.notifyClients(true, cached.watchers.Values()...)

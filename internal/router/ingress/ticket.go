@@ -70,7 +70,7 @@ func (s *service) mergeListeners(now clock.Instant, answer *ticketAnswer) {
 	for _, held := range s.listeners {
 		listed := byBinding[held.binding]
 		held.isOmitted = false
-		if held.mergeUnlisted(now, answer) && listed == nil && len(isKept)+len(answer.Listeners) < maxListenerCount {
+		if held.mergeUnlisted(now, answer) && s.mayListHosts() && listed == nil && len(isKept)+len(answer.Listeners) < maxListenerCount {
 			isKept[held] = true
 		} else if listed == nil {
 			held.isOmitted = answer.IsPartial
@@ -156,7 +156,7 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 	stored, records := s.cache.listeners[binding], s.mergeListedRecords(listed)
 	isHeld := stored != nil && stored.isListed
 	isWithdrawn := !slices.ContainsFunc(records, func(record *discovery.Record) bool { return !record.IsWithdrawn })
-	if len(records) == 0 || stored != nil && stored.service != s || isWithdrawn && !isHeld {
+	if len(records) == 0 || !s.mayListHosts() || stored != nil && stored.service != s || isWithdrawn && !isHeld {
 		return nil
 	}
 	s.isIncomplete = s.isIncomplete || mayBeGone(listed)

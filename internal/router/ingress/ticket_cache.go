@@ -27,11 +27,12 @@ const (
 	inUseDuration = time.Minute
 )
 
-// service is the cached ticket of one service. Times in ms are cluster time.
+// service is the cached ticket of one service, or of one host of an addressable service. Times in ms are cluster time.
 type service struct {
 	cache *ticketCache
-	id    ids.Service
-	name  string
+	ticketKey
+	name string
+	hostLocator
 	// index is the greatest log index of any answer, and 0 until the first arrives.
 	index uint64
 	// rankedDigest is the feed's SettingsDigest at the last rankListeners.
@@ -106,7 +107,9 @@ func (s *service) setOutdated(now clock.Instant, isOutdated bool) {
 // requestAlternatives asks for a ticket whose listeners are unreachable or seem to have moved, at most once a heartbeat.
 // While none is reachable, each controller that hears other routers is asked.
 func (s *service) requestAlternatives(now clock.Instant) {
-	if now.Sub(s.requestedAt) >= protocol.HeartbeatInterval {
+	if s.host != "" {
+		s.locateHost(now)
+	} else if now.Sub(s.requestedAt) >= protocol.HeartbeatInterval {
 		s.requestedAt = now
 		s.cache.refreshes.Add(s, now)
 	}
@@ -125,11 +128,11 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 		s.discard(now, answer.index)
 	}
 	if answer.index >= s.index || nowMs >= s.expiryMs {
-		s.name = answer.ServiceName
+		s.name, s.isAddressable = answer.ServiceName, answer.IsAddressable
 		s.closesOnSessionExpiry = answer.CloseOnSessionExpiry
 		// A controller that is behind may still give the name its previous ID.
-		if named := c.byName[s.name]; named == nil || answer.index >= named.index || nowMs >= named.expiryMs {
-			c.byName[s.name] = s
+		if named := c.byName[s.getName()]; named == nil || answer.index >= named.index || nowMs >= named.expiryMs {
+			c.byName[s.getName()] = s
 		}
 	}
 	lifetimeMs := max(1, answer.ExpiryMs-nowMs)
@@ -159,8 +162,8 @@ func (s *service) discard(now clock.Instant, index uint64) {
 
 func (s *service) clearListing(now clock.Instant) {
 	s.removeListeners(now, func(*listener) bool { return true })
-	if s.cache.byName[s.name] == s {
-		delete(s.cache.byName, s.name)
+	if s.cache.byName[s.getName()] == s {
+		delete(s.cache.byName, s.getName())
 	}
 }
 
@@ -169,8 +172,8 @@ func (s *service) clearListing(now clock.Instant) {
 type ticketCache struct {
 	*environment
 	routes *routeTable
-	byID   ordered.Map[ids.Service, *service]
-	byName map[string]*service
+	byID   ordered.Map[ticketKey, *service]
+	byName map[ticketName]*service
 	// listeners includes those that no ticket lists any more, until their circuits have closed.
 	listeners map[ids.Binding]*listener
 	// listenerCounts counts them by host.
@@ -183,11 +186,11 @@ type ticketCache struct {
 }
 
 func newTicketCache(routes *routeTable) *ticketCache {
-	c := &ticketCache{environment: routes.environment, routes: routes, byName: map[string]*service{}, listeners: map[ids.Binding]*listener{}, listenerCounts: map[ids.Identity]int{}}
+	c := &ticketCache{environment: routes.environment, routes: routes, byName: map[ticketName]*service{}, listeners: map[ids.Binding]*listener{}, listenerCounts: map[ids.Identity]int{}}
 	c.distancesUs = map[uint32]uint32{}
 	c.refreshes = controllers.NewBatcher(c.pool, controllers.BatchOptions[*service]{
 		Need: controllers.NeedDial, MaxSize: maxTicketBatchSize, NewRequest: newTicketRequest, HandleReply: c.handleReply,
-		IsLive: func(cached *service) bool { return c.byID.Has(cached.id) }, IsOvertaken: (*service).isOvertaken, IsIncomplete: (*service).needsOtherOpinion,
+		IsLive: func(cached *service) bool { return c.byID.Has(cached.ticketKey) }, IsOvertaken: (*service).isOvertaken, IsIncomplete: (*service).needsOtherOpinion,
 	})
 	return c
 }
@@ -197,21 +200,23 @@ func (c *ticketCache) readTimeMs() int64 {
 	return c.nowMs
 }
 
-func (c *ticketCache) getOrCreate(now clock.Instant, id ids.Service) *service {
-	if !c.byID.Has(id) {
-		c.byID.Set(id, &service{cache: c, id: id, usedAt: now, requestedAt: -clock.Instant(protocol.HeartbeatInterval)})
-		c.pool.Subscribe(now, id)
+func (c *ticketCache) getOrCreate(now clock.Instant, key ticketKey) *service {
+	if !c.byID.Has(key) {
+		c.byID.Set(key, &service{cache: c, ticketKey: key, usedAt: now, requestedAt: -clock.Instant(protocol.HeartbeatInterval)})
+		if key.host == "" {
+			c.pool.Subscribe(now, key.id)
+		}
 	}
-	return c.byID.Get(id)
+	return c.byID.Get(key)
 }
 
 // retain marks the services as used. If shouldPrefetch, it asks for those without a ticket.
 func (c *ticketCache) retain(now clock.Instant, serviceIDs []uint32, shouldPrefetch bool) {
 	for _, id := range serviceIDs {
-		if cached := c.byID.Get(ids.Service(id)); cached != nil {
+		if cached := c.byID.Get(ticketKey{id: ids.Service(id)}); cached != nil {
 			cached.usedAt = now
 		} else if shouldPrefetch && c.byID.Len() < maxPrefetchCount {
-			c.refreshes.Add(c.getOrCreate(now, ids.Service(id)), now)
+			c.refreshes.Add(c.getOrCreate(now, ticketKey{id: ids.Service(id)}), now)
 		}
 	}
 }
@@ -230,7 +235,11 @@ func newTicketRequest(services []*service) *wirev1.RouterMessage {
 	for _, cached := range services {
 		cached.pendingRequestCount++
 		request.ServiceIds = append(request.ServiceIds, uint32(cached.id))
+		request.Hosts = append(request.Hosts, cached.host)
 		request.Held = cached.appendHeld(request.Held)
+	}
+	if slices.Max(request.Hosts) == "" {
+		request.Hosts = nil
 	}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Tickets{Tickets: request}}
 }
@@ -244,16 +253,16 @@ func (c *ticketCache) handleReply(now clock.Instant, services []*service, reques
 		return 0
 	}
 	unlisted := indexRecords(append(reply.HeldRecords, deriveHeldRecords(request.GetTickets().Held, reply.Verdicts)...))
-	exists := map[ids.Service]bool{}
+	exists := map[ticketKey]bool{}
 	for _, ticket := range reply.Tickets {
-		if cached := c.byID.Get(ids.Service(ticket.ServiceId)); cached != nil {
-			exists[cached.id] = true
+		if cached := c.byID.Get(getTicketKey(ticket)); cached != nil {
+			exists[cached.ticketKey] = true
 			cached.store(now, &ticketAnswer{Ticket: ticket, index: reply.Index, unlisted: unlisted})
 		}
 	}
 	for _, cached := range services {
 		// A controller that is behind may not know the service yet, so the sweep asks again. A later one has deleted it.
-		if !exists[cached.id] && cached.index != 0 && reply.Index >= cached.index {
+		if !exists[cached.ticketKey] && cached.index != 0 && reply.Index >= cached.index {
 			cached.expiryMs, cached.refreshMs = 0, math.MaxInt64
 		}
 	}
@@ -282,10 +291,11 @@ func (c *ticketCache) sweep(now clock.Instant) {
 		if cached.rankedDigest != c.pool.Feed.SettingsDigest() {
 			cached.rankListeners(now)
 		}
-		if cached.circuitCount == 0 && now.Sub(cached.usedAt) >= ticketRetention {
+		if cached.circuitCount == 0 && now.Sub(cached.usedAt) >= cached.selectRetention() {
 			cached.clearListing(now)
-			c.byID.Delete(cached.id)
-			c.pool.Unsubscribe(cached.id)
+			if c.byID.Delete(cached.ticketKey); cached.host == "" {
+				c.pool.Unsubscribe(cached.id)
+			}
 			c.refreshes.Remove(cached)
 		} else if cached.isOutdated && cached.expiryMs != 0 || cached.announcedAt != 0 && now.Sub(cached.announcedAt) < protocol.AuditInterval && cached.isImprovable(now) {
 			c.refreshes.AddOptional(cached)
@@ -297,8 +307,8 @@ func (c *ticketCache) sweep(now clock.Instant) {
 }
 
 // HandleBind asks for a cached ticket that lacks a listener which has just bound at this router, before a controller announces it.
-func (t *Ingress) HandleBind(now clock.Instant, id ids.Service, binding ids.Binding) {
-	cached, held := t.tickets.byID.Get(id), t.tickets.listeners[binding]
+func (t *Ingress) HandleBind(now clock.Instant, statement *wirev1.ListenerStatement, binding ids.Binding) {
+	cached, held := t.tickets.byID.Get(getStatementKey(statement)), t.tickets.listeners[binding]
 	if cached != nil && (held == nil || held.service != cached) {
 		t.tickets.refreshes.AddIfIdle(cached, now)
 	}

@@ -190,7 +190,7 @@ func (s *service) isPrefetching() bool { return s.index == 0 && s.pendingRequest
 func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.ServiceChange) {
 	var unusable []*service
 	for _, change := range changes {
-		cached := c.byID.Get(ids.Service(change.ServiceId))
+		cached := c.byID.Get(ticketKey{id: ids.Service(change.ServiceId)})
 		if cached == nil {
 			continue
 		}

@@ -90,7 +90,7 @@ func (s *ticketSource) answerRequest(index int, records ...*discovery.Record) {
 
 // listOnline returns the bindings of the ticket's listeners that are not offline.
 func (s *ticketSource) listOnline() (bindings []ids.Binding) {
-	for _, listed := range s.ingress.tickets.byID.Get(1).listeners {
+	for _, listed := range s.ingress.tickets.byID.Get(ticketKey{id: 1}).listeners {
 		if !listed.isOffline() {
 			bindings = append(bindings, listed.binding)
 		}
@@ -208,7 +208,7 @@ func TestUnrelatedNewsScansNoTicket(t *testing.T) {
 	for index := range uint64(2) {
 		f.ingress.pool.AcceptConfig(&wirev1.RouterConfig{Index: index, Controllers: []*wirev1.ControllerInfo{{Id: 1}}})
 		f.ingress.HandleConfig(f.now)
-		f.ingress.tickets.byID.Set(1, nil)
+		f.ingress.tickets.byID.Set(ticketKey{id: 1}, nil)
 	}
 	f.ingress.HandleChanges(f.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{7}})
 }
@@ -219,7 +219,7 @@ func TestChangeOfHostRechecksItsTicket(t *testing.T) {
 	for binding := range uint64(2) {
 		ticket.Listeners = append(ticket.Listeners, &wirev1.TicketListener{HostId: 7, Binding: binding + 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}})
 	}
-	cached := s.ingress.tickets.getOrCreate(s.now, 1)
+	cached := s.ingress.tickets.getOrCreate(s.now, ticketKey{id: 1})
 	cached.store(s.now, &ticketAnswer{Ticket: ticket, index: 1})
 	cached.removeListeners(s.now, func(held *listener) bool { return held.binding == 1 })
 	s.ingress.HandleChanges(s.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{7}})
@@ -233,7 +233,7 @@ func TestListenerFollowsNewestServiceID(t *testing.T) {
 	tickets := f.ingress.tickets
 	storeTicket := func(id ids.Service, index uint64) *service {
 		listed := &wirev1.TicketListener{HostId: 7, Binding: 1, Weight: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}
-		cached := tickets.getOrCreate(f.now, id)
+		cached := tickets.getOrCreate(f.now, ticketKey{id: id})
 		cached.store(f.now, &ticketAnswer{Ticket: &wirev1.Ticket{ServiceName: "alpha", ExpiryMs: 1000, Listeners: []*wirev1.TicketListener{listed}}, index: index})
 		return cached
 	}
@@ -248,14 +248,14 @@ func TestListenerFollowsNewestServiceID(t *testing.T) {
 	if len(previous.listeners) != 0 || len(successor.listeners) != 1 || tickets.listeners[1].service != successor {
 		t.Errorf("listener_counts=%d,%d, expected 0,1", len(previous.listeners), len(successor.listeners))
 	}
-	if id := tickets.byName["alpha"].id; id != successor.id {
+	if id := tickets.byName[ticketName{service: "alpha"}].id; id != successor.id {
 		t.Errorf("service_id=%d for the name, expected %d", id, successor.id)
 	}
 }
 
 func TestServiceInheritsNoStatementWithItsID(t *testing.T) {
 	f := newFixture(t)
-	cached := f.ingress.tickets.getOrCreate(f.now, 1)
+	cached := f.ingress.tickets.getOrCreate(f.now, ticketKey{id: 1})
 	cached.store(f.now, &ticketAnswer{Ticket: &wirev1.Ticket{ServiceName: "alpha"}, index: 1})
 	cached.statement = serviceStatement{encoded: []byte("alpha"), index: 1, requestID: 1}
 	cached.store(f.now, &ticketAnswer{Ticket: &wirev1.Ticket{ServiceName: "beta"}, index: 2})

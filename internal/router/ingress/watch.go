@@ -24,7 +24,7 @@ type serviceWatch struct {
 }
 
 func (s *service) describeReachability() *wirev1.Reachability {
-	described := &wirev1.Reachability{ServiceId: uint32(s.id)}
+	described := &wirev1.Reachability{ServiceId: uint32(s.id), Host: s.host}
 	var offlineAt clock.Instant
 	for _, each := range s.unreachable {
 		if each.monitor.state == listenerSilent {

@@ -115,7 +115,7 @@ func (w *world) commitInitialState() {
 		objects = append(objects, r.newObject(false))
 	}
 	for index, name := range serviceNames {
-		objects = append(objects, &apiv1.Service{Id: uint32(index + 1), Name: name})
+		objects = append(objects, &apiv1.Service{Id: uint32(index + 1), Name: name, Addressable: name == w.addressableService})
 	}
 	for _, d := range w.devices {
 		objects = append(objects, d.newIdentity(false))

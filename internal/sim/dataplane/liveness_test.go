@@ -109,7 +109,7 @@ func (w *world) checkRecovery() {
 	for _, client := range w.clients {
 		for _, service := range serviceNames {
 			if len(w.listHosts(service)) > 0 {
-				probes = append(probes, client.dial(service, pattern{earlySize: 64, replySize: 64}))
+				probes = append(probes, client.dialAnyHost(service, pattern{earlySize: 64, replySize: 64}))
 			}
 		}
 	}

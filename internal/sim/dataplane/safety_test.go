@@ -325,6 +325,9 @@ func (d *device) checkAcceptance(stream *endpoint.Stream) *transfer {
 	if client := t.client.owner; stream.Side.PeerName() != client.name || t.service != d.service {
 		d.fail(invariantSecrecy, "%s of %s accepts a stream of %s, but %s dialed %s", d.name, d.service, stream.Side.PeerName(), client.name, t.service)
 	}
+	if t.hostName != "" && t.hostName != d.name {
+		d.fail(invariantSecrecy, "%s accepts stream %d, which names %s", d.name, t.number, t.hostName)
+	}
 	d.checkExpiry([]permission{{apiv1.Action_ACTION_DIAL, t.client.owner, d.service}}, d.name+" accepts a stream")
 	return t
 }

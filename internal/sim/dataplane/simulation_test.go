@@ -127,7 +127,7 @@ func (w *world) addDevices() {
 	}
 }
 
-func runSeed(t *testing.T, kinds []runKind, seed uint64, isTraced bool) *world {
+func runSeed(t *testing.T, kinds []runKind, seed uint64, isTraced bool, configure ...func(*world)) *world {
 	w := newWorld(t, seed)
 	if isTraced {
 		w.enableTrace()
@@ -139,17 +139,20 @@ func runSeed(t *testing.T, kinds []runKind, seed uint64, isTraced bool) *world {
 	w.isLargeCluster = w.random.IntN(2) == 0
 	w.regionLatency = drawItem(w, 2*time.Millisecond, 20*time.Millisecond, 45*time.Millisecond)
 	w.addDevices()
+	for _, change := range configure {
+		change(w)
+	}
 	w.startAll()
 	for _, client := range w.clients {
-		client.dial(drawItem(w, serviceNames...), pattern{isKeptOpen: true})
-		client.dial(drawItem(w, serviceNames...), w.drawPattern())
+		client.dialAnyHost(drawItem(w, serviceNames...), pattern{isKeptOpen: true})
+		client.dialAnyHost(drawItem(w, serviceNames...), w.drawPattern())
 	}
 	w.runFor(time.Second)
 	kind.scheduleFaults(w, period)
 	for range 5 + w.random.IntN(20) {
 		w.schedule(w.drawDuration(0, period), func() {
 			if client := drawItem(w, w.clients...); client.state == stateRunning {
-				started := client.dial(drawItem(w, serviceNames...), w.drawPattern())
+				started := client.dialAnyHost(drawItem(w, serviceNames...), w.drawPattern())
 				if delay := w.drawDuration(0, drawItem(w, 100*time.Millisecond, 10*time.Second)); w.random.IntN(8) == 0 {
 					w.schedule(delay, func() {
 						if !w.isWorkloadOver {

@@ -37,6 +37,8 @@ type pattern struct {
 	// onlyRoute, failsOnRefusal and isIdempotent are as in client.DialRequest.
 	onlyRoute                    *protocol.Route
 	failsOnRefusal, isIdempotent bool
+	// hostName is client.DialRequest.Host.
+	hostName string
 }
 
 // transfer is one dial, and the streams that it creates.
@@ -117,7 +119,7 @@ func (d *device) dial(service string, shape pattern) *transfer {
 	d.runStep(func(now clock.Instant) {
 		request := dialmachine.DialRequest{
 			Service: service, Network: endpoint.NetworkTCP, Destination: strconv.Itoa(t.number), EarlyData: t.generatePayload(true, 0, shape.earlySize),
-			OnlyRoute: shape.onlyRoute, FailsOnRefusal: shape.failsOnRefusal, IsIdempotent: shape.isIdempotent,
+			OnlyRoute: shape.onlyRoute, FailsOnRefusal: shape.failsOnRefusal, IsIdempotent: shape.isIdempotent, Host: shape.hostName,
 		}
 		t.cancel = d.machine.Dial(now, request, t.finishDial)
 		d.runAfter(dialTimeout, func(now clock.Instant) { t.cancel(now, context.DeadlineExceeded) })

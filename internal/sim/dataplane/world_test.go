@@ -45,6 +45,8 @@ type world struct {
 	hasProxies bool
 	// isLargeCluster makes controllers announce listeners as late as they do to many routers.
 	isLargeCluster bool
+	// addressableService is one of serviceNames, or "".
+	addressableService string
 
 	processes               []*process
 	controllers             []*controller

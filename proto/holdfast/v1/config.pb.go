@@ -1019,8 +1019,10 @@ type Service struct {
 	Ports []string `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
 	// How long a host keeps the stream of a client that has vanished: 26,000 to 3,600,000, or 0 for 26,000.
 	ResumeTimeoutMs uint32 `protobuf:"varint,135,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3" json:"resume_timeout_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Each dial names one host, by its identity. Such a service has no addresses, and no Terminator.
+	Addressable   bool `protobuf:"varint,125,opt,name=addressable,proto3" json:"addressable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Service) Reset() {
@@ -1100,6 +1102,13 @@ func (x *Service) GetResumeTimeoutMs() uint32 {
 		return x.ResumeTimeoutMs
 	}
 	return 0
+}
+
+func (x *Service) GetAddressable() bool {
+	if x != nil {
+		return x.Addressable
+	}
+	return false
 }
 
 // Selector must set exactly one of names, any_of, all_of and all.
@@ -4010,7 +4019,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"attributes\x18\x03 \x03(\tR\n" +
 	"attributes\x123\n" +
 	"\vrole_claims\x18\x04 \x03(\v2\x12.holdfast.v1.ClaimR\n" +
-	"roleClaims\"\xe5\x01\n" +
+	"roleClaims\"\x87\x02\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -4020,7 +4029,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x17close_on_session_expiry\x18\x04 \x01(\bR\x14closeOnSessionExpiry\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05ports\x18\x06 \x03(\tR\x05ports\x12+\n" +
-	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rR\x0fresumeTimeoutMs\"x\n" +
+	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rR\x0fresumeTimeoutMs\x12 \n" +
+	"\vaddressable\x18} \x01(\bR\vaddressable\"x\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x15\n" +
 	"\x06any_of\x18\x02 \x03(\tR\x05anyOf\x12\x15\n" +

@@ -307,6 +307,7 @@ func (m *Service) CloneVT() *Service {
 	r.Name = m.Name
 	r.CloseOnSessionExpiry = m.CloseOnSessionExpiry
 	r.ResumeTimeoutMs = m.ResumeTimeoutMs
+	r.Addressable = m.Addressable
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1875,6 +1876,9 @@ func (this *Service) EqualVT(that *Service) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Addressable != that.Addressable {
+		return false
 	}
 	if this.ResumeTimeoutMs != that.ResumeTimeoutMs {
 		return false
@@ -4155,6 +4159,18 @@ func (m *Service) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.Addressable {
+		i--
+		if m.Addressable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.Ports) > 0 {
 		for iNdEx := len(m.Ports) - 1; iNdEx >= 0; iNdEx-- {
@@ -7175,6 +7191,9 @@ func (m *Service) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Addressable {
+		n += 3
 	}
 	if m.ResumeTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimeoutMs))
@@ -10206,6 +10225,26 @@ func (m *Service) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Ports = append(m.Ports, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Addressable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Addressable = bool(v != 0)
 		case 135:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTimeoutMs", wireType)

@@ -145,6 +145,8 @@ const (
 	ErrorReason_ERROR_REASON_LISTENER_CLOSED ErrorReason = 4
 	// PERMISSION_DENIED of a circuit because its host has lost its permission. It says nothing about the client's.
 	ErrorReason_ERROR_REASON_HOST_FORBIDDEN ErrorReason = 145
+	// NO_TERMINATOR because the host that a dial names has no listener that takes connections.
+	ErrorReason_ERROR_REASON_HOST_OFFLINE ErrorReason = 125
 )
 
 // Enum value maps for ErrorReason.
@@ -156,6 +158,7 @@ var (
 		3:   "ERROR_REASON_TARGET_UNHEALTHY",
 		4:   "ERROR_REASON_LISTENER_CLOSED",
 		145: "ERROR_REASON_HOST_FORBIDDEN",
+		125: "ERROR_REASON_HOST_OFFLINE",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":      0,
@@ -164,6 +167,7 @@ var (
 		"ERROR_REASON_TARGET_UNHEALTHY": 3,
 		"ERROR_REASON_LISTENER_CLOSED":  4,
 		"ERROR_REASON_HOST_FORBIDDEN":   145,
+		"ERROR_REASON_HOST_OFFLINE":     125,
 	}
 )
 
@@ -302,14 +306,15 @@ const file_holdfast_v1_error_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\x0f\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x10\x12\x1b\n" +
 	"\x17ERROR_CODE_CIRCUIT_LOST\x10\x11\x12\x17\n" +
-	"\x13ERROR_CODE_REJECTED\x10\x12*\xd3\x01\n" +
+	"\x13ERROR_CODE_REJECTED\x10\x12*\xf2\x01\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dERROR_REASON_ROUTER_FORBIDDEN\x10\x01\x12\x1c\n" +
 	"\x18ERROR_REASON_HOST_CLOSED\x10\x02\x12!\n" +
 	"\x1dERROR_REASON_TARGET_UNHEALTHY\x10\x03\x12 \n" +
 	"\x1cERROR_REASON_LISTENER_CLOSED\x10\x04\x12 \n" +
-	"\x1bERROR_REASON_HOST_FORBIDDEN\x10\x91\x01B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\x1bERROR_REASON_HOST_FORBIDDEN\x10\x91\x01\x12\x1d\n" +
+	"\x19ERROR_REASON_HOST_OFFLINE\x10}B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_error_proto_rawDescOnce sync.Once

@@ -3084,8 +3084,10 @@ type Presence struct {
 	IsSlow bool `protobuf:"varint,200,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// The shortest time in which the host has answered those probes, or 0 if that is negligible.
 	HostRoundTripMs uint32 `protobuf:"varint,201,opt,name=host_round_trip_ms,json=hostRoundTripMs,proto3" json:"host_round_trip_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The service was addressable at the bind. It is a hint that spares probes and announcements. v0.4.1 does not set it.
+	IsAddressable bool `protobuf:"varint,125,opt,name=is_addressable,json=isAddressable,proto3" json:"is_addressable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
@@ -3235,6 +3237,13 @@ func (x *Presence) GetHostRoundTripMs() uint32 {
 		return x.HostRoundTripMs
 	}
 	return 0
+}
+
+func (x *Presence) GetIsAddressable() bool {
+	if x != nil {
+		return x.IsAddressable
+	}
+	return false
 }
 
 // DeviceReport says which devices are connected to the router.
@@ -4621,6 +4630,7 @@ type ServiceEntry struct {
 	Ports      []string               `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
 	// Only in a ViewPage.
 	Id            uint32 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	Addressable   bool   `protobuf:"varint,125,opt,name=addressable,proto3" json:"addressable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4690,6 +4700,13 @@ func (x *ServiceEntry) GetId() uint32 {
 	return 0
 }
 
+func (x *ServiceEntry) GetAddressable() bool {
+	if x != nil {
+		return x.Addressable
+	}
+	return false
+}
+
 // DialRequest is a miss of the ingress's cache. A denial of the session has the
 // code UNAUTHENTICATED or the reason ROUTER_FORBIDDEN.
 type DialRequest struct {
@@ -4706,7 +4723,9 @@ type DialRequest struct {
 	// The terminators of the service that the ingress holds.
 	Held []*HeldTerminator `protobuf:"bytes,60,rep,name=held,proto3" json:"held,omitempty"`
 	// As in Resolve.
-	HasFailed     bool `protobuf:"varint,70,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	HasFailed bool `protobuf:"varint,70,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	// As in Resolve.
+	Host          string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4795,6 +4814,13 @@ func (x *DialRequest) GetHasFailed() bool {
 		return x.HasFailed
 	}
 	return false
+}
+
+func (x *DialRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
 }
 
 // DialReply has a ticket with a reachable listener, or leaves one that the ingress holds. Otherwise the answer is NO_TERMINATOR or NO_PATH.
@@ -4908,7 +4934,9 @@ type TicketRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ServiceIds []uint32               `protobuf:"varint,1,rep,packed,name=service_ids,json=serviceIds,proto3" json:"service_ids,omitempty"`
 	// The terminators of those services that the ingress holds, at most 16,384.
-	Held          []*HeldTerminator `protobuf:"bytes,60,rep,name=held,proto3" json:"held,omitempty"`
+	Held []*HeldTerminator `protobuf:"bytes,60,rep,name=held,proto3" json:"held,omitempty"`
+	// Empty, or the Ticket.host for each of service_ids.
+	Hosts         []string `protobuf:"bytes,125,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4953,6 +4981,13 @@ func (x *TicketRequest) GetServiceIds() []uint32 {
 func (x *TicketRequest) GetHeld() []*HeldTerminator {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *TicketRequest) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
 	}
 	return nil
 }
@@ -6706,7 +6741,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
 	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\x12\x19\n" +
-	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\"\xa1\x04\n" +
+	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\"\xc8\x04\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
@@ -6728,7 +6763,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\x12\x19\n" +
 	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\ais_slow\x18\xc8\x01 \x01(\bR\x06isSlow\x12,\n" +
-	"\x12host_round_trip_ms\x18\xc9\x01 \x01(\rR\x0fhostRoundTripMs\"[\n" +
+	"\x12host_round_trip_ms\x18\xc9\x01 \x01(\rR\x0fhostRoundTripMs\x12%\n" +
+	"\x0eis_addressable\x18} \x01(\bR\risAddressable\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
 	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xc1\x02\n" +
@@ -6847,7 +6883,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vremoved_ids\x18\x04 \x03(\rR\n" +
 	"removedIds\"I\n" +
 	"\vServiceView\x12:\n" +
-	"\bservices\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.ServiceEntryR\bservices\"\x86\x01\n" +
+	"\bservices\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.ServiceEntryR\bservices\"\xa8\x01\n" +
 	"\fServiceEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -6855,7 +6891,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"attributes\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05ports\x18\x04 \x03(\tR\x05ports\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\rR\x02id\"\xac\x02\n" +
+	"\x02id\x18\x05 \x01(\rR\x02id\x12 \n" +
+	"\vaddressable\x18} \x01(\bR\vaddressable\"\xc0\x02\n" +
 	"\vDialRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
@@ -6866,7 +6903,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tmin_index\x18\v \x01(\x04R\bminIndex\x124\n" +
 	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04held\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18F \x01(\bR\thasFailedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\x98\x03\n" +
+	"has_failed\x18F \x01(\bR\thasFailed\x12\x12\n" +
+	"\x04host\x18} \x01(\tR\x04hostJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\x98\x03\n" +
 	"\tDialReply\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12B\n" +
 	"\fconfirmation\x18\x03 \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x120\n" +
@@ -6875,11 +6913,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x06routes\x18\x05 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x12\x14\n" +
 	"\x05grant\x18\x06 \x01(\fR\x05grant\x12D\n" +
 	"\fheld_records\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.ListenerRecordR\vheldRecords\x125\n" +
-	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdictsJ\x04\b\x01\x10\x02\"f\n" +
+	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdictsJ\x04\b\x01\x10\x02\"|\n" +
 	"\rTicketRequest\x12\x1f\n" +
 	"\vservice_ids\x18\x01 \x03(\rR\n" +
 	"serviceIds\x124\n" +
-	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04held\"y\n" +
+	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04held\x12\x14\n" +
+	"\x05hosts\x18} \x03(\tR\x05hosts\"y\n" +
 	"\x0eHeldTerminator\x120\n" +
 	"\x06access\x18\x01 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1b\n" +

@@ -1153,6 +1153,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Version = m.Version
 	r.IsSlow = m.IsSlow
 	r.HostRoundTripMs = m.HostRoundTripMs
+	r.IsAddressable = m.IsAddressable
 	if rhs := m.HostKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1685,6 +1686,7 @@ func (m *ServiceEntry) CloneVT() *ServiceEntry {
 	r := new(ServiceEntry)
 	r.Name = m.Name
 	r.Id = m.Id
+	r.Addressable = m.Addressable
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1723,6 +1725,7 @@ func (m *DialRequest) CloneVT() *DialRequest {
 	r.Binding = m.Binding
 	r.MinIndex = m.MinIndex
 	r.HasFailed = m.HasFailed
+	r.Host = m.Host
 	if rhs := m.Held; rhs != nil {
 		tmpContainer := make([]*HeldTerminator, len(rhs))
 		for k, v := range rhs {
@@ -1805,6 +1808,11 @@ func (m *TicketRequest) CloneVT() *TicketRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Held = tmpContainer
+	}
+	if rhs := m.Hosts; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Hosts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -4608,6 +4616,9 @@ func (this *Presence) EqualVT(that *Presence) bool {
 	if this.DistanceTier != that.DistanceTier {
 		return false
 	}
+	if this.IsAddressable != that.IsAddressable {
+		return false
+	}
 	if this.Version != that.Version {
 		return false
 	}
@@ -5319,6 +5330,9 @@ func (this *ServiceEntry) EqualVT(that *ServiceEntry) bool {
 	if this.Id != that.Id {
 		return false
 	}
+	if this.Addressable != that.Addressable {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -5371,6 +5385,9 @@ func (this *DialRequest) EqualVT(that *DialRequest) bool {
 		}
 	}
 	if this.HasFailed != that.HasFailed {
+		return false
+	}
+	if this.Host != that.Host {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5487,6 +5504,15 @@ func (this *TicketRequest) EqualVT(that *TicketRequest) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.Hosts) != len(that.Hosts) {
+		return false
+	}
+	for i, vx := range this.Hosts {
+		vy := that.Hosts[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9507,6 +9533,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.IsAddressable {
+		i--
+		if m.IsAddressable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.DistanceTier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistanceTier))
 		i--
@@ -10945,6 +10983,18 @@ func (m *ServiceEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Addressable {
+		i--
+		if m.Addressable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
@@ -11016,6 +11066,15 @@ func (m *DialRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Host) > 0 {
+		i -= len(m.Host)
+		copy(dAtA[i:], m.Host)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Host)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.HasFailed {
 		i--
@@ -11238,6 +11297,17 @@ func (m *TicketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Hosts) > 0 {
+		for iNdEx := len(m.Hosts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Hosts[iNdEx])
+			copy(dAtA[i:], m.Hosts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hosts[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if len(m.Held) > 0 {
 		for iNdEx := len(m.Held) - 1; iNdEx >= 0; iNdEx-- {
@@ -14221,6 +14291,9 @@ func (m *Presence) SizeVT() (n int) {
 	if m.DistanceTier != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DistanceTier))
 	}
+	if m.IsAddressable {
+		n += 3
+	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
@@ -14771,6 +14844,9 @@ func (m *ServiceEntry) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
+	if m.Addressable {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14810,6 +14886,10 @@ func (m *DialRequest) SizeVT() (n int) {
 	}
 	if m.HasFailed {
 		n += 3
+	}
+	l = len(m.Host)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14879,6 +14959,12 @@ func (m *TicketRequest) SizeVT() (n int) {
 	if len(m.Held) > 0 {
 		for _, e := range m.Held {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Hosts) > 0 {
+		for _, s := range m.Hosts {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -22876,6 +22962,26 @@ func (m *Presence) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAddressable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAddressable = bool(v != 0)
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -26588,6 +26694,26 @@ func (m *ServiceEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Addressable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Addressable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26849,6 +26975,38 @@ func (m *DialRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasFailed = bool(v != 0)
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Host", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Host = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27372,6 +27530,38 @@ func (m *TicketRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.Held[len(m.Held)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hosts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hosts = append(m.Hosts, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -940,8 +940,10 @@ type Resolve struct {
 	WatchesOffer bool `protobuf:"varint,13,opt,name=watches_offer,json=watchesOffer,proto3" json:"watches_offer,omitempty"`
 	// The device reads OfferedListener.successor. v0.4.1 does not.
 	AcceptsSuccessors bool `protobuf:"varint,180,opt,name=accepts_successors,json=acceptsSuccessors,proto3" json:"accepts_successors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The name of the identity that must host an addressable service. Empty for any other service.
+	Host          string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolve) Reset() {
@@ -1044,6 +1046,13 @@ func (x *Resolve) GetAcceptsSuccessors() bool {
 	return false
 }
 
+func (x *Resolve) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 type Offer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
@@ -1142,8 +1151,10 @@ func (x *Offer) GetIsWatched() bool {
 
 // OfferOutdated follows a watched Offer once, at the first change of a listener that it would show.
 type OfferOutdated struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ServiceId     uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// As in Resolve.
+	Host          string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1196,13 @@ func (x *OfferOutdated) GetServiceId() uint32 {
 	return 0
 }
 
+func (x *OfferOutdated) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 // Reachability lists every listener of a service that the ingress does not reach, and replaces the previous
 // list. A device that has been given one gets each change, until it has been given an empty one.
 type Reachability struct {
@@ -1201,6 +1219,8 @@ type Reachability struct {
 	// Those of the listeners that none of controller_ids, which answer the ingress, knows to be online.
 	Offline       []uint64 `protobuf:"fixed64,240,rep,packed,name=offline,proto3" json:"offline,omitempty"`
 	ControllerIds []uint32 `protobuf:"varint,241,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
+	// As in Resolve. The lists cover only that host's listeners.
+	Host          string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,6 +1302,13 @@ func (x *Reachability) GetControllerIds() []uint32 {
 		return x.ControllerIds
 	}
 	return nil
+}
+
+func (x *Reachability) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
 }
 
 type OfferedListener struct {
@@ -1839,7 +1866,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x0econtroller_ids\x18\xf0\x01 \x03(\rR\rcontrollerIdsB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xd6\x02\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xea\x02\n" +
 	"\aResolve\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1d\n" +
@@ -1854,7 +1881,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\vneeds_probe\x18P \x01(\bR\n" +
 	"needsProbe\x12#\n" +
 	"\rwatches_offer\x18\r \x01(\bR\fwatchesOffer\x12.\n" +
-	"\x12accepts_successors\x18\xb4\x01 \x01(\bR\x11acceptsSuccessors\"\xa2\x02\n" +
+	"\x12accepts_successors\x18\xb4\x01 \x01(\bR\x11acceptsSuccessors\x12\x12\n" +
+	"\x04host\x18} \x01(\tR\x04host\"\xa2\x02\n" +
 	"\x05Offer\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +
@@ -1864,10 +1892,11 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityR\freachability\x12*\n" +
 	"\x11is_probe_answered\x18P \x01(\bR\x0fisProbeAnswered\x12\x1d\n" +
 	"\n" +
-	"is_watched\x18\x05 \x01(\bR\tisWatched\".\n" +
+	"is_watched\x18\x05 \x01(\bR\tisWatched\"B\n" +
 	"\rOfferOutdated\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x01 \x01(\rR\tserviceId\"\xfe\x01\n" +
+	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x12\n" +
+	"\x04host\x18} \x01(\tR\x04host\"\x92\x02\n" +
 	"\fReachability\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x16\n" +
@@ -1876,7 +1905,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\x12:\n" +
 	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\x12\x19\n" +
 	"\aoffline\x18\xf0\x01 \x03(\x06R\aoffline\x12&\n" +
-	"\x0econtroller_ids\x18\xf1\x01 \x03(\rR\rcontrollerIds\"\x88\x03\n" +
+	"\x0econtroller_ids\x18\xf1\x01 \x03(\rR\rcontrollerIds\x12\x12\n" +
+	"\x04host\x18} \x01(\tR\x04host\"\x88\x03\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +

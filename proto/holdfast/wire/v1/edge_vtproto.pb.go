@@ -419,6 +419,7 @@ func (m *Resolve) CloneVT() *Resolve {
 	r.NeedsProbe = m.NeedsProbe
 	r.WatchesOffer = m.WatchesOffer
 	r.AcceptsSuccessors = m.AcceptsSuccessors
+	r.Host = m.Host
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -469,6 +470,7 @@ func (m *OfferOutdated) CloneVT() *OfferOutdated {
 	}
 	r := new(OfferOutdated)
 	r.ServiceId = m.ServiceId
+	r.Host = m.Host
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -487,6 +489,7 @@ func (m *Reachability) CloneVT() *Reachability {
 	r := new(Reachability)
 	r.ServiceId = m.ServiceId
 	r.HasNewTicket = m.HasNewTicket
+	r.Host = m.Host
 	if rhs := m.Silent; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1626,6 +1629,9 @@ func (this *Resolve) EqualVT(that *Resolve) bool {
 	if this.PrefersLeader != that.PrefersLeader {
 		return false
 	}
+	if this.Host != that.Host {
+		return false
+	}
 	if this.AcceptsSuccessors != that.AcceptsSuccessors {
 		return false
 	}
@@ -1699,6 +1705,9 @@ func (this *OfferOutdated) EqualVT(that *OfferOutdated) bool {
 	if this.ServiceId != that.ServiceId {
 		return false
 	}
+	if this.Host != that.Host {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1737,6 +1746,9 @@ func (this *Reachability) EqualVT(that *Reachability) bool {
 		}
 	}
 	if this.HasNewTicket != that.HasNewTicket {
+		return false
+	}
+	if this.Host != that.Host {
 		return false
 	}
 	if len(this.SilentEgressNameHashes) != len(that.SilentEgressNameHashes) {
@@ -3136,6 +3148,15 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.Host) > 0 {
+		i -= len(m.Host)
+		copy(dAtA[i:], m.Host)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Host)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.PrefersLeader {
 		i--
 		if m.PrefersLeader {
@@ -3349,6 +3370,15 @@ func (m *OfferOutdated) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Host) > 0 {
+		i -= len(m.Host)
+		copy(dAtA[i:], m.Host)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Host)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.ServiceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
 		i--
@@ -3430,6 +3460,15 @@ func (m *Reachability) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.Host) > 0 {
+		i -= len(m.Host)
+		copy(dAtA[i:], m.Host)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Host)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.HasNewTicket {
 		i--
@@ -4508,6 +4547,10 @@ func (m *Resolve) SizeVT() (n int) {
 	if m.PrefersLeader {
 		n += 3
 	}
+	l = len(m.Host)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.AcceptsSuccessors {
 		n += 3
 	}
@@ -4560,6 +4603,10 @@ func (m *OfferOutdated) SizeVT() (n int) {
 	if m.ServiceId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceId))
 	}
+	l = len(m.Host)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4581,6 +4628,10 @@ func (m *Reachability) SizeVT() (n int) {
 	}
 	if m.HasNewTicket {
 		n += 2
+	}
+	l = len(m.Host)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.SilentEgressNameHashes) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SilentEgressNameHashes)*4)) + len(m.SilentEgressNameHashes)*4
@@ -7025,6 +7076,38 @@ func (m *Resolve) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.PrefersLeader = bool(v != 0)
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Host", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Host = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsSuccessors", wireType)
@@ -7364,6 +7447,38 @@ func (m *OfferOutdated) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Host", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Host = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7566,6 +7681,38 @@ func (m *Reachability) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasNewTicket = bool(v != 0)
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Host", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Host = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 130:
 			if wireType == 5 {
 				var v uint32

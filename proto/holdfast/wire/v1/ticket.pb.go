@@ -114,8 +114,10 @@ type ListenerStatement struct {
 	HostKey []byte `protobuf:"bytes,180,opt,name=host_key,json=hostKey,proto3" json:"host_key,omitempty"`
 	// As in the API's Service.
 	ResumeTimeoutMs uint32 `protobuf:"varint,135,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3" json:"resume_timeout_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The name of host_id if the service is addressable, and otherwise empty. A device requires the one that it has dialed.
+	HostName      string `protobuf:"bytes,125,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListenerStatement) Reset() {
@@ -230,6 +232,13 @@ func (x *ListenerStatement) GetResumeTimeoutMs() uint32 {
 		return x.ResumeTimeoutMs
 	}
 	return 0
+}
+
+func (x *ListenerStatement) GetHostName() string {
+	if x != nil {
+		return x.HostName
+	}
+	return ""
 }
 
 // ServiceStatement, when Signed, holds what the service's hosts enforce. The greatest index wins.
@@ -796,7 +805,10 @@ type Ticket struct {
 	// An encoded Signed ServiceStatement, which the ingress passes on to the listeners.
 	ServiceStatement []byte `protobuf:"bytes,40,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
 	// To the regions of the service's egresses, as far as the controller knows them.
-	Distances     []*RegionDistance `protobuf:"bytes,180,rep,name=distances,proto3" json:"distances,omitempty"`
+	Distances []*RegionDistance `protobuf:"bytes,180,rep,name=distances,proto3" json:"distances,omitempty"`
+	// As in Resolve. The ticket lists only that host's listeners, and with no host an addressable service's lists none.
+	Host          string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
+	IsAddressable bool   `protobuf:"varint,126,opt,name=is_addressable,json=isAddressable,proto3" json:"is_addressable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +904,20 @@ func (x *Ticket) GetDistances() []*RegionDistance {
 		return x.Distances
 	}
 	return nil
+}
+
+func (x *Ticket) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Ticket) GetIsAddressable() bool {
+	if x != nil {
+		return x.IsAddressable
+	}
+	return false
 }
 
 type TicketListener struct {
@@ -1357,7 +1383,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\rR\fcontrollerId\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\rR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignatureJ\x04\bs\x10t\"\x97\x03\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignatureJ\x04\bs\x10t\"\xb4\x03\n" +
 	"\x11ListenerStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
@@ -1371,7 +1397,8 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x11destinations_hash\x18\t \x01(\fR\x10destinationsHash\x12\"\n" +
 	"\rcurrent_at_ms\x18< \x01(\x03R\vcurrentAtMs\x12\x1a\n" +
 	"\bhost_key\x18\xb4\x01 \x01(\fR\ahostKey\x12+\n" +
-	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rR\x0fresumeTimeoutMs\"\xc5\x01\n" +
+	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rR\x0fresumeTimeoutMs\x12\x1b\n" +
+	"\thost_name\x18} \x01(\tR\bhostName\"\xc5\x01\n" +
 	"\x10ServiceStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +
@@ -1420,7 +1447,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12 \n" +
 	"\fkey_set_hash\x18\x03 \x01(\fR\n" +
-	"keySetHash\"\x94\x03\n" +
+	"keySetHash\"\xcf\x03\n" +
 	"\x06Ticket\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
@@ -1432,7 +1459,9 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\a \x01(\bR\tisPartial\x12+\n" +
 	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12?\n" +
-	"\tdistances\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.RegionDistanceR\tdistances\"\x97\x04\n" +
+	"\tdistances\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.RegionDistanceR\tdistances\x12\x12\n" +
+	"\x04host\x18} \x01(\tR\x04host\x12%\n" +
+	"\x0eis_addressable\x18~ \x01(\bR\risAddressable\"\x97\x04\n" +
 	"\x0eTicketListener\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1c\n" +

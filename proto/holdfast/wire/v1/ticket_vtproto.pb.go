@@ -62,6 +62,7 @@ func (m *ListenerStatement) CloneVT() *ListenerStatement {
 	r.Index = m.Index
 	r.CurrentAtMs = m.CurrentAtMs
 	r.ResumeTimeoutMs = m.ResumeTimeoutMs
+	r.HostName = m.HostName
 	if rhs := m.HandshakeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -319,6 +320,8 @@ func (m *Ticket) CloneVT() *Ticket {
 	r.PresenceDigest = m.PresenceDigest
 	r.CloseOnSessionExpiry = m.CloseOnSessionExpiry
 	r.IsPartial = m.IsPartial
+	r.Host = m.Host
+	r.IsAddressable = m.IsAddressable
 	if rhs := m.Listeners; rhs != nil {
 		tmpContainer := make([]*TicketListener, len(rhs))
 		for k, v := range rhs {
@@ -559,6 +562,9 @@ func (this *ListenerStatement) EqualVT(that *ListenerStatement) bool {
 		return false
 	}
 	if this.CurrentAtMs != that.CurrentAtMs {
+		return false
+	}
+	if this.HostName != that.HostName {
 		return false
 	}
 	if this.ResumeTimeoutMs != that.ResumeTimeoutMs {
@@ -887,6 +893,12 @@ func (this *Ticket) EqualVT(that *Ticket) bool {
 		return false
 	}
 	if string(this.ServiceStatement) != string(that.ServiceStatement) {
+		return false
+	}
+	if this.Host != that.Host {
+		return false
+	}
+	if this.IsAddressable != that.IsAddressable {
 		return false
 	}
 	if len(this.Distances) != len(that.Distances) {
@@ -1245,6 +1257,15 @@ func (m *ListenerStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xb8
+	}
+	if len(m.HostName) > 0 {
+		i -= len(m.HostName)
+		copy(dAtA[i:], m.HostName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostName)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.CurrentAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentAtMs))
@@ -1839,6 +1860,27 @@ func (m *Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.IsAddressable {
+		i--
+		if m.IsAddressable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.Host) > 0 {
+		i -= len(m.Host)
+		copy(dAtA[i:], m.Host)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Host)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.ServiceStatement) > 0 {
 		i -= len(m.ServiceStatement)
 		copy(dAtA[i:], m.ServiceStatement)
@@ -2422,6 +2464,10 @@ func (m *ListenerStatement) SizeVT() (n int) {
 	if m.CurrentAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentAtMs))
 	}
+	l = len(m.HostName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ResumeTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimeoutMs))
 	}
@@ -2667,6 +2713,13 @@ func (m *Ticket) SizeVT() (n int) {
 	l = len(m.ServiceStatement)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Host)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsAddressable {
+		n += 3
 	}
 	if len(m.Distances) > 0 {
 		for _, e := range m.Distances {
@@ -3271,6 +3324,38 @@ func (m *ListenerStatement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 135:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTimeoutMs", wireType)
@@ -4899,6 +4984,58 @@ func (m *Ticket) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.ServiceStatement = []byte{}
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Host", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Host = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAddressable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAddressable = bool(v != 0)
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Distances", wireType)

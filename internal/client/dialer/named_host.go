@@ -1,0 +1,40 @@
+package dialer
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// A dial that names a host opens only to a listener whose signed statement has that name. So no router can give it another.
+
+const (
+	// maxHostSize is that of the longest name of an identity.
+	maxHostSize = 128
+	// hostRetention is how long the target of a named host outlasts its last offer, because each step visits every target.
+	hostRetention = 5 * time.Second
+)
+
+// targetKey holds DialRequest.Service and Host.
+type targetKey struct{ name, host string }
+
+func (dialer *Dialer) removeIdleHosts(now clock.Instant) {
+	for _, idle := range dialer.targets.Select(func(t *target) bool {
+		return t.host != "" && t.remotes.Len() == 0 && now.Sub(max(t.offeredAt, t.resolvedAt)) >= hostRetention
+	}) {
+		idle.removeIfUnused()
+	}
+}
+
+// isHostOffline reports whether the controllers have found the named host offline, and no other router is likely to know better.
+// Such hosts are often off, so a search for each would keep the device connecting to routers.
+func (t *target) isHostOffline() bool {
+	return t.host != "" && apierror.HasReason(t.resolveErr, apiv1.ErrorReason_ERROR_REASON_HOST_OFFLINE) && !t.dialer.selector.IsPartitionLikely()
+}
+
+// needsNewLocation reports whether the dial should end its open, and ask where its named host is now.
+func (d *dial) needsNewLocation() bool {
+	return d.Host != "" && !d.isCommitted() && d.target.isGone(d.channel.remote.Binding)
+}
