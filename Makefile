@@ -6,7 +6,7 @@ PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
 BIN := $(CURDIR)/bin
 
-.PHONY: build lib packages cross demo test test-all test-wine test-bindings lint lint-bindings generate
+.PHONY: build lib packages cross demo test test-all test-wine test-kubernetes test-bindings lint lint-bindings generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -56,6 +56,10 @@ test-all: build
 # Runs the Windows executable. It needs the Debian packages wine, wine64 and binutils-mingw-w64-x86-64.
 test-wine:
 	go test -count 1 -run '^TestWindowsExecutable$$' ./test/e2e -wine
+
+# Installs the Helm chart. KUBERNETES_BIN is a directory with etcd, kube-apiserver, kubectl and helm.
+test-kubernetes:
+	go test -count 1 -run '^TestHelmChart' ./test/e2e -kubernetes "$(or $(KUBERNETES_BIN),$(error set KUBERNETES_BIN))"
 
 # Installs the packages outside the checkout, and runs them against real clusters.
 test-bindings: build packages

@@ -25,12 +25,21 @@ func newDialFunc(overlay *sdk.Client) tunnel.DialFunc {
 }
 
 // hostListener implements tunnel.Listener.
-type hostListener struct{ *sdk.Listener }
+type hostListener struct {
+	*sdk.Listener
+	state *serviceState
+}
+
+func (l hostListener) SetHealthy(isHealthy bool) {
+	l.Listener.SetHealthy(isHealthy)
+	l.state.isHealthy.Store(isHealthy)
+}
 
 func (l hostListener) Accept() (relay.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
+	l.state.acceptedCount.Add(1)
 	return sdkhook.GetEndpointConn(conn.(*sdk.Conn)), nil
 }

@@ -98,12 +98,21 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 func (a *application) newEnrollCommand() *cobra.Command {
 	var (
 		enrollment apiclient.Enrollment
+		flags      enrollmentFlags
 		overwrite  bool
 	)
 	command := &cobra.Command{
 		Use: "enroll --token TOKEN --out FILE", Short: "Generate a key and write an identity file", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if enrollment.Token, err = a.readToken(enrollment.Token); err != nil {
+			describe := func(credentials *pki.Credentials) map[string]string {
+				return map[string]string{"name": credentials.Name, "role": string(credentials.Role), "file": enrollment.IdentityFile}
+			}
+			if kept, err := flags.findKeptCredentials(enrollment.IdentityFile, enrollment.Name); err != nil {
+				return err
+			} else if kept != nil {
+				return a.writeSummary(describe(kept), "Kept %s %s in %s.", kept.Role, kept.Name, enrollment.IdentityFile)
+			}
+			if enrollment.Token, err = a.readToken(&flags); err != nil {
 				return err
 			}
 			if !overwrite && enrollment.WouldLoseKey() {
@@ -123,14 +132,14 @@ func (a *application) newEnrollCommand() *cobra.Command {
 			if err := finishLogin(); err != nil {
 				return err
 			}
-			document := map[string]string{"name": credentials.Name, "role": string(credentials.Role), "file": enrollment.IdentityFile}
-			return a.writeSummary(document, "Enrolled %s %s. Wrote %s.", credentials.Role, credentials.Name, enrollment.IdentityFile)
+			return a.writeSummary(describe(credentials), "Enrolled %s %s. Wrote %s.", credentials.Role, credentials.Name, enrollment.IdentityFile)
 		},
 	}
-	addTokenFlag(command, &enrollment.Token)
+	flags.addFlags(command)
 	addRequiredString(command, &enrollment.IdentityFile, "out", "identity `FILE` to write")
 	command.Flags().StringVar(&enrollment.Name, "name", "", "the identity's `NAME` if the token is a reusable key, or this device's if it is for staff")
 	command.Flags().BoolVar(&overwrite, "overwrite", false, "replace an existing identity file")
+	command.MarkFlagsMutuallyExclusive("overwrite", "keep-existing")
 	a.addDeviceFlowFlag(command)
 	return command
 }
@@ -149,19 +158,6 @@ func selectDeviceName(enrollment *apiclient.Enrollment, overwrite bool) {
 			enrollment.Name = deviceName
 		}
 	}
-}
-
-func addTokenFlag(command *cobra.Command, token *string) {
-	addRequiredString(command, token, "token", "enrollment `TOKEN`, or - for standard input")
-}
-
-// readToken returns the value of --token, or standard input if that is "-".
-func (a *application) readToken(token string) (string, error) {
-	if token != "-" {
-		return token, nil
-	}
-	content, err := a.readInput("-")
-	return string(content), err
 }
 
 func (a *application) enroll(ctx context.Context, enrollment apiclient.Enrollment) (*pki.Credentials, error) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,11 +55,11 @@ func (f orderedFlag) Set(value string) error {
 
 func (a *application) newHostCommand() *cobra.Command {
 	var (
-		uses                         []flagUse
-		backends                     []relay.Options
-		serviceNames                 []string
-		instance, region             string
-		healthInterval, drainTimeout time.Duration
+		uses                             []flagUse
+		backends                         []relay.Options
+		serviceNames                     []string
+		instance, region, metricsAddress string
+		healthInterval, drainTimeout     time.Duration
 	)
 	command := &cobra.Command{
 		Use: "host --service NAME (--target [udp://]HOST:PORT | --forward)", Short: "Host servers and subnets on the overlay", Args: cobra.NoArgs,
@@ -87,15 +86,21 @@ func (a *application) newHostCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("target", "forward")
 	flags.StringVar(&region, "region", "", "`REGION` of this machine, for cluster status and what-if (default that of its nearest router)")
 	flags.StringVar(&instance, "instance", "", "`NAME` that distinguishes this identity's hosts of one service")
+	flags.StringVar(&metricsAddress, "metrics-listen", "", "`HOST:PORT` for /metrics and /ready (default none)")
 	flags.DurationVar(&healthInterval, "health-interval", relay.DefaultHealthInterval, "time between health checks; 0 disables them")
 	flags.DurationVar(&drainTimeout, "drain-timeout", defaultDrainTimeout, "time that open connections get to finish after SIGTERM")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		logger := a.newQueuedLogger()
 		listenOptions := []sdk.ListenOption{sdk.WithInstance(instance), sdk.WithRegion(region), sdk.WithManualAccept(), sdk.WithDatagrams()}
-		services, err := newHostedServices(overlay, backends, listenOptions, relay.NewPortFile(a.identityFile+".ports", a.identityFile, logger), logger)
+		services, states, err := newHostedServices(overlay, backends, listenOptions, relay.NewPortFile(a.identityFile+".ports", a.identityFile, logger), logger)
 		if err != nil {
 			return err
 		}
+		stopMonitor, err := startHostMonitor(ctx, metricsAddress, states, logger)
+		if err != nil {
+			return err
+		}
+		defer stopMonitor()
 		prepareServerProcess()
 		drainContext, cancel := context.WithCancel(context.Background())
 		defer cancel()
@@ -114,6 +119,9 @@ func (a *application) newHostCommand() *cobra.Command {
 			return fmt.Errorf("--health-interval=%s or --drain-timeout=%s is negative", healthInterval, drainTimeout)
 		}
 		backends, err = parseBackends(uses, healthInterval)
+		if metricsAddress != "" {
+			err = cmp.Or(err, checkAddress("metrics-listen", metricsAddress))
+		}
 		for _, use := range uses {
 			if use.name == "service" {
 				serviceNames, err = append(serviceNames, use.value), cmp.Or(err, checkServiceName(use.value))
@@ -221,19 +229,17 @@ func findOnlyProtocol(backends []relay.Options, service string) string {
 }
 
 // newHostedServices joins the backends of each service.
-func newHostedServices(overlay *sdk.Client, backends []relay.Options, listenOptions []sdk.ListenOption, portFile *relay.PortFile, logger *slog.Logger) ([]tunnel.HostedService, error) {
-	var services []tunnel.HostedService
+func newHostedServices(overlay *sdk.Client, backends []relay.Options, listenOptions []sdk.ListenOption, portFile *relay.PortFile, logger *slog.Logger) (services []tunnel.HostedService, states []*serviceState, err error) {
 	for _, options := range backends {
-		// listener is the service's latest. It is set before a connection is accepted.
-		var listener atomic.Pointer[sdk.Listener]
+		state := &serviceState{name: options.Service}
 		options.Logger, options.PortFile = logger, portFile
 		options.GetRanges = func() (addresses, ports []string) {
-			service := listener.Load().Service()
+			service := state.listener.Load().Service()
 			return service.Addresses, service.Ports
 		}
 		backend, err := relay.NewBackend(options)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		index := slices.IndexFunc(services, func(service tunnel.HostedService) bool { return service.Name == options.Service })
 		switch {
@@ -248,11 +254,12 @@ func newHostedServices(overlay *sdk.Client, backends []relay.Options, listenOpti
 				if err != nil {
 					return nil, err
 				}
-				listener.Store(bound)
-				return hostListener{bound}, nil
+				state.listener.Store(bound)
+				return hostListener{bound, state}, nil
 			}
+			states = append(states, state)
 			services = append(services, tunnel.HostedService{Name: options.Service, Listen: listen, Streams: backend, Datagrams: backend})
 		}
 	}
-	return services, nil
+	return services, states, nil
 }

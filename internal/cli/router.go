@@ -68,8 +68,9 @@ func (a *application) runRouter(ctx context.Context, path string) (err error) {
 
 func (a *application) newRouterInitCommand() *cobra.Command {
 	var (
-		token, name, directory string
-		config                 = nodeconfig.Router{Node: nodeconfig.Node{CredentialsFile: "credentials.pem", DataDirectory: "data"}}
+		flags           enrollmentFlags
+		name, directory string
+		config          = nodeconfig.Router{Node: nodeconfig.Node{CredentialsFile: "credentials.pem", DataDirectory: "data"}}
 	)
 	command := &cobra.Command{
 		Use: "init --token TOKEN [--name NAME] --out DIR --address HOST:PORT|auto[:PORT]", Short: "Enroll a router and write its config file", Args: cobra.NoArgs,
@@ -78,12 +79,15 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 				return err
 			}
 			configFile, credentialsFile := filepath.Join(directory, "router.yaml"), filepath.Join(directory, config.CredentialsFile)
-			token, err := a.readToken(token)
+			kept, err := flags.findKeptCredentials(credentialsFile, name)
+			enrollment := apiclient.Enrollment{Name: name, IdentityFile: credentialsFile, RequireRouter: true}
+			if err == nil && kept == nil {
+				enrollment.Token, err = a.readToken(&flags)
+			}
 			if err != nil {
 				return err
 			}
-			enrollment := apiclient.Enrollment{Token: token, Name: name, IdentityFile: credentialsFile, RequireRouter: true}
-			if enrollment.WouldLoseKey() {
+			if kept == nil && enrollment.WouldLoseKey() {
 				return newUsageError("%s already exists and will not be overwritten", credentialsFile)
 			}
 			// The config file is written and checked before the token is spent.
@@ -96,8 +100,10 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 			if _, err := nodeconfig.LoadRouter(configFile); err != nil {
 				return err
 			}
-			if _, err := a.enroll(command.Context(), enrollment); err != nil {
-				return err
+			if kept == nil {
+				if _, err := a.enroll(command.Context(), enrollment); err != nil {
+					return err
+				}
 			}
 			_, credentials, err := loadRouter(configFile)
 			if err != nil {
@@ -107,7 +113,7 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 				"Enrolled router %s. Start it with: holdfast router run --config %s", credentials.Name, configFile)
 		},
 	}
-	addTokenFlag(command, &token)
+	flags.addFlags(command)
 	addRequiredString(command, &directory, "out", "`DIR` for the config file, credentials and data")
 	addRequiredString(command, &config.AdvertiseAddress, "address", "`HOST:PORT` at which devices and other routers reach this router, or auto[:PORT] for the local address that reaches the controllers")
 	command.Flags().StringVar(&name, "name", "", "the router's `NAME`, if the token is a reusable key")

@@ -3,18 +3,15 @@ package metrics
 
 import (
 	"context"
+	"errors"
 	"net"
-	"net/http"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
-	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	"github.com/wirrin-logistics/holdfast/internal/system/monitoring"
 )
 
 var eventNames = [...]string{
@@ -38,20 +35,22 @@ func (r *Registry) CountEvent(event ingress.Event) {
 	}
 }
 
-// Serve answers GET /metrics at address until ctx ends.
+// Serve answers GET /metrics and GET /ready at address until ctx ends.
 func (r *Registry) Serve(ctx context.Context, address string, readStats func() router.Stats) error {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { r.collect(output, readStats()) }))
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	return server.Serve(transport.LimitConnections(listener))
+	collect := func(output chan<- prometheus.Metric) { r.collect(output, readStats()) }
+	return monitoring.Serve(ctx, listener, collect, func() error { return checkReady(readStats()) })
+}
+
+// checkReady needs no controller, so that their loss takes no router out of service.
+func checkReady(stats router.Stats) error {
+	if stats.LinksUp == 0 && stats.ControllersReady == 0 && stats.Devices == 0 {
+		return errors.New("the router has no link, no controller and no device")
+	}
+	return nil
 }
 
 func (r *Registry) collect(output chan<- prometheus.Metric, stats router.Stats) {
