@@ -2,7 +2,6 @@ package routerapi
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 
@@ -36,6 +35,10 @@ type changeLog struct {
 // addressedChanges is the result of one collection. Changes is for every router.
 type addressedChanges struct {
 	*wirev1.Changes
+	// presence and lostEgresses stand for Changes.presence. liveEgresses holds those of which presence has a live record.
+	presence     []*wirev1.ServiceChange
+	lostEgresses []*wirev1.RouterIncarnation
+	liveEgresses map[egressProcess]bool
 	// ownLostLinks holds the lost links that concern only their two ends, under each end.
 	ownLostLinks map[ids.Router][]*wirev1.Link
 }
@@ -47,8 +50,6 @@ type summarizer func(*wirev1.ServiceChange) *wirev1.ServiceChange
 type serviceLog struct {
 	// changes is oldest first, and not empty.
 	changes []logged[*wirev1.ServiceChange]
-	// lastSequence is that of the last of changes.
-	lastSequence int
 	// merged is the last result of mergeChanges, which covers the changes after mergedAfter, or nil. Most connections need the same.
 	// summary is nil, or its form for a router of v0.4.1.
 	merged, summary *wirev1.ServiceChange
@@ -64,11 +65,12 @@ type logged[Change any] struct {
 // changeCursor says which part of a changeLog one connection needs, and which it has had.
 type changeCursor struct {
 	sequence int
-	// isSubscribed limits the changes of presence to services. Those after the first toldCount are new since sequence.
-	isSubscribed bool
-	services     []uint32
-	toldCount    int
+	// isSubscribed limits the changes of presence to services, which is ascending, and to addedServices, which are new since sequence.
+	isSubscribed            bool
+	services, addedServices []uint32
 }
+
+func newChangeLog() *changeLog { return &changeLog{presence: map[uint32]*serviceLog{}} }
 
 func (l *changeLog) newCursor() changeCursor {
 	l.mutex.Lock()
@@ -82,7 +84,7 @@ func (l *changeLog) subscribe(cursor *changeCursor, subscription *wirev1.Subscri
 	if subscription.Full {
 		*cursor = changeCursor{sequence: cursor.sequence, isSubscribed: true}
 	}
-	if cursor.services = append(cursor.services, subscription.ServiceIds...); len(cursor.services) > maxSubscribedCount {
+	if cursor.addedServices = append(cursor.addedServices, subscription.ServiceIds...); len(cursor.services)+len(cursor.addedServices) > maxSubscribedCount {
 		*cursor = changeCursor{sequence: cursor.sequence}
 	}
 }
@@ -92,7 +94,7 @@ func (l *changeLog) update(changes addressedChanges, now clock.Instant) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.entries) > 0 && now.Sub(l.entries[0].addedAt) > changeRetention {
-		for _, change := range l.entries[0].change.Presence {
+		for _, change := range l.entries[0].change.presence {
 			service := l.presence[change.ServiceId]
 			if service.changes = service.changes[1:]; len(service.changes) == 0 {
 				delete(l.presence, change.ServiceId)
@@ -105,9 +107,9 @@ func (l *changeLog) update(changes addressedChanges, now clock.Instant) {
 	}
 	l.sequence++
 	l.entries = append(l.entries, logged[addressedChanges]{changes, l.sequence, now})
-	for _, change := range changes.Presence {
+	for _, change := range changes.presence {
 		service := cmp.Or(l.presence[change.ServiceId], new(serviceLog))
-		*service = serviceLog{changes: append(service.changes, logged[*wirev1.ServiceChange]{change, l.sequence, now}), lastSequence: l.sequence}
+		*service = serviceLog{changes: append(service.changes, logged[*wirev1.ServiceChange]{change, l.sequence, now})}
 		l.presence[change.ServiceId] = service
 	}
 }
@@ -119,6 +121,7 @@ func (l *changeLog) advance(router ids.Router, cursor *changeCursor, summarize s
 	defer l.mutex.Unlock()
 	merged = &wirev1.Changes{}
 	newCount := l.sequence - cursor.sequence
+	var changedServices []uint32
 	for _, entry := range l.entries[max(0, len(l.entries)-newCount):] {
 		merged.LostRouters = append(merged.LostRouters, entry.change.LostRouters...)
 		merged.AvoidedRouters = append(merged.AvoidedRouters, entry.change.AvoidedRouters...)
@@ -126,34 +129,46 @@ func (l *changeLog) advance(router ids.Router, cursor *changeCursor, summarize s
 			merged.LostLinks = append(merged.LostLinks, links[:min(len(links), maxLostLinks-len(merged.LostLinks))]...)
 		}
 		merged.HasNewLinks = merged.HasNewLinks || entry.change.HasNewLinks
+		merged.LostEgresses = entry.change.mergeLostEgresses(merged.LostEgresses)
+		changedServices = cursor.appendSubscribed(changedServices, entry.change.presence)
 	}
-	services := cursor.services
-	if !cursor.isSubscribed && newCount > 0 {
-		services, cursor.toldCount = slices.Sorted(maps.Keys(l.presence)), len(l.presence)
+	slices.Sort(changedServices)
+	for _, id := range slices.Compact(changedServices) {
+		merged.Presence = append(merged.Presence, l.presence[id].mergeChanges(cursor.sequence, summarize))
 	}
-	if newCount > 0 || cursor.toldCount < len(services) {
-		for index, id := range services {
-			afterSequence := cursor.sequence
-			if index >= cursor.toldCount {
-				afterSequence = 0
-			}
-			if service := l.presence[id]; service != nil && service.lastSequence > afterSequence {
-				merged.Presence = append(merged.Presence, service.mergeChanges(afterSequence, summarize))
+	if len(cursor.addedServices) > 0 {
+		for _, id := range cursor.addedServices {
+			if service := l.presence[id]; service != nil {
+				merged.Presence = append(merged.Presence, service.mergeChanges(0, summarize))
 			}
 		}
+		cursor.services, cursor.addedServices = append(cursor.services, cursor.addedServices...), nil
+		slices.Sort(cursor.services)
 	}
-	cursor.sequence, cursor.toldCount = l.sequence, len(cursor.services)
+	cursor.sequence = l.sequence
 	return merged, newCount <= len(l.entries)
+}
+
+// appendSubscribed appends the IDs of those of changes, which is ascending, that the connection has been told of before.
+func (c *changeCursor) appendSubscribed(serviceIDs []uint32, changes []*wirev1.ServiceChange) []uint32 {
+	remaining := c.services
+	for index := 0; index < len(changes) && (len(remaining) > 0 || !c.isSubscribed); index++ {
+		offset, isFound := slices.BinarySearch(remaining, changes[index].ServiceId)
+		if remaining = remaining[offset:]; isFound || !c.isSubscribed {
+			serviceIDs = append(serviceIDs, changes[index].ServiceId)
+		}
+	}
+	return serviceIDs
 }
 
 // mergeChanges returns the changes after afterSequence as one. That has no records if they do not fit.
 func (s *serviceLog) mergeChanges(afterSequence int, summarize summarizer) *wirev1.ServiceChange {
+	// The connections of different slots have different sequences, which mostly cover the same changes.
+	first, _ := slices.BinarySearchFunc(s.changes, afterSequence+1, func(each logged[*wirev1.ServiceChange], sequence int) int { return each.sequence - sequence })
+	afterSequence = s.changes[first].sequence - 1
 	if s.merged == nil || s.mergedAfter != afterSequence {
 		s.merged, s.summary, s.mergedAfter = &wirev1.ServiceChange{ServiceId: s.changes[0].change.ServiceId}, nil, afterSequence
-		for _, each := range s.changes {
-			if each.sequence <= afterSequence {
-				continue
-			}
+		for _, each := range s.changes[first:] {
 			if len(s.merged.Records)+len(each.change.Records) > routing.MaxAnnouncedRecords {
 				s.merged.Records = nil
 				break

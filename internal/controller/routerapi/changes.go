@@ -1,6 +1,8 @@
 package routerapi
 
 import (
+	"time"
+
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -12,17 +14,26 @@ const (
 	maxPresenceChanges = 8192
 	// maxEagerConnections is the number of routers up to which a revocation or a new listener is worth an early round of statuses.
 	maxEagerConnections = 64
+	// urgentLossInterval is the least time between two early rounds for lost egresses, which lateness can cause without end.
+	urgentLossInterval = 2 * time.Second
 )
 
 // CollectChanges records the changes of presence for the next statuses. It reports whether those name a router
-// that routes must leave, and whether they may outdate a ticket. Calls must not overlap.
+// that routes must leave or a lost egress, and whether they may outdate a ticket. Calls must not overlap.
 func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
 	state := g.ReadState()
 	changes := g.network.CollectChanges(&state)
-	g.changes.update(addressedChanges{changes, g.network.TakeOwnLostLinks(changes)}, g.options.ReadClock())
+	addressed := addressedChanges{Changes: changes, presence: changes.GetPresence(), ownLostLinks: g.network.TakeOwnLostLinks(changes)}
+	compacted, now := compactLosses(addressed), g.options.ReadClock()
+	g.uncompactedChanges.update(addressed, now)
+	g.changes.update(compacted, now)
 	outdatesTickets = len(changes.GetPresence()) > 0 || state.Snapshot.AccessVersion() != g.collectedAccessVersion
 	g.collectedAccessVersion = state.Snapshot.AccessVersion()
-	return len(changes.GetAvoidedRouters()) > 0, outdatesTickets
+	isLossUrgent := len(compacted.lostEgresses) > 0 && now >= g.nextUrgentLossAt
+	if isLossUrgent {
+		g.nextUrgentLossAt = now.Add(urgentLossInterval)
+	}
+	return len(changes.GetAvoidedRouters()) > 0 || isLossUrgent, outdatesTickets
 }
 
 // announceChanges collects changes, and starts an early round of the statuses that carry them.
@@ -37,6 +48,13 @@ func (g *Gateway) announceChanges() {
 	}
 }
 
+func (c *Connection) selectChangeLog() *changeLog {
+	if c.lacksFeed() {
+		return c.gateway.uncompactedChanges
+	}
+	return c.gateway.changes
+}
+
 // buildChanges returns what the router has not been told, or nil.
 func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
 	snapshot := state.Snapshot
@@ -46,7 +64,7 @@ func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
 			return c.gateway.network.SummarizeChange(state, change)
 		}
 	}
-	changes, isComplete := c.gateway.changes.advance(c.id, &c.cursor, summarize)
+	changes, isComplete := c.selectChangeLog().advance(c.id, &c.cursor, summarize)
 	if c.reporter != nil && c.reporter.TakeOwnNewLinks() {
 		changes.HasNewLinks = true
 	}

@@ -129,9 +129,9 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID),
 		hello: hello, released: make(chan struct{}),
 		changesIndex: hello.ChangesIndex, permissionsIndex: hello.ChangesIndex,
-		cursor: g.changes.newCursor(), feed: feedSubscriber{heardIndex: hello.Feed.GetIndex()},
+		feed: feedSubscriber{heardIndex: hello.Feed.GetIndex()},
 	}
-	c.lanes.ID = uint64(peer.ID)
+	c.lanes.ID, c.cursor = uint64(peer.ID), c.selectChangeLog().newCursor()
 	g.options.Witness.ObserveRouter(c.id, hello.Witness)
 	g.network.SetRouters(g.options.Store)
 	g.sendStatus([]*Connection{c})
@@ -233,7 +233,7 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 		err = c.reporter.ReportPresence(body.Presence)
 		c.gateway.options.Observer.ObserveTerminators(c.id, body.Presence)
 	case *wirev1.RouterMessage_Subscription:
-		c.gateway.changes.subscribe(&c.cursor, body.Subscription)
+		c.selectChangeLog().subscribe(&c.cursor, body.Subscription)
 	case *wirev1.RouterMessage_Witness:
 		if answer, isAwaited := c.witnessAnswers.LoadAndDelete(body.Witness.GetNonce()); isAwaited {
 			answer.(chan *wirev1.WitnessReport) <- body.Witness

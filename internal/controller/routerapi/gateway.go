@@ -85,17 +85,18 @@ type Options struct {
 // Start runs the steps, and Serve the connections, on goroutines.
 type Gateway struct {
 	*decision.Authority
-	options         Options
-	network         *routing.Network
-	scheduler       *schedule.Scheduler
-	httpsSources    [httpsLaneCount]source
-	directory       directoryCache
-	changes         changeLog
-	feedPacer       feedPacer
-	lostPermissions lostPermissions
-	reads           readQueue
-	waitingRequests *semaphore.Weighted
-	beacon          atomic.Pointer[wirev1.Beacon]
+	options      Options
+	network      *routing.Network
+	scheduler    *schedule.Scheduler
+	httpsSources [httpsLaneCount]source
+	directory    directoryCache
+	// uncompactedChanges is for routers of v0.4.1, which lack Changes.lost_egresses.
+	changes, uncompactedChanges *changeLog
+	feedPacer                   feedPacer
+	lostPermissions             lostPermissions
+	reads                       readQueue
+	waitingRequests             *semaphore.Weighted
+	beacon                      atomic.Pointer[wirev1.Beacon]
 	// digests is as of the last tick.
 	digests atomic.Pointer[routing.Digests]
 
@@ -118,8 +119,9 @@ type Gateway struct {
 	extraSweeperCount int
 	// isConfigStale makes PushConfigs run although the plan is the same.
 	isConfigStale atomic.Bool
-	// wasLeader belongs to announceChanges.
-	wasLeader bool
+	// wasLeader and nextUrgentLossAt belong to announceChanges.
+	wasLeader        bool
+	nextUrgentLossAt clock.Instant
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -135,13 +137,14 @@ type Gateway struct {
 func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	g := &Gateway{
-		Authority:       decision.New(options.Credentials, options.Store, options.Lease),
-		options:         options,
-		scheduler:       schedule.New(fmt.Sprintf("controller %q", options.Credentials.Name), options.ReadClock),
-		network:         routing.NewNetwork(options.Credentials, options.ReadClock),
-		changes:         changeLog{presence: map[uint32]*serviceLog{}},
-		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
-		stats:           newStats(),
+		Authority:          decision.New(options.Credentials, options.Store, options.Lease),
+		options:            options,
+		scheduler:          schedule.New(fmt.Sprintf("controller %q", options.Credentials.Name), options.ReadClock),
+		network:            routing.NewNetwork(options.Credentials, options.ReadClock),
+		changes:            newChangeLog(),
+		uncompactedChanges: newChangeLog(),
+		waitingRequests:    semaphore.NewWeighted(maxWaitingRequests),
+		stats:              newStats(),
 	}
 	for index := range g.shards {
 		g.shards[index].trigger = make(chan struct{}, 1)

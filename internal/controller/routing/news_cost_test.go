@@ -8,7 +8,7 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-func TestScoresHaveBudgetAndWithdrawalsHaveNone(t *testing.T) {
+func TestArrivalsAndScoresHaveBudgetsAndWithdrawalsHaveNone(t *testing.T) {
 	const listenerCount, roundCount = 2000, 21
 	n := newSlownessNetwork(t)
 	var version uint64
@@ -34,7 +34,15 @@ func TestScoresHaveBudgetAndWithdrawalsHaveNone(t *testing.T) {
 		}
 	}
 	reportAll(true, false)
-	collectRecords()
+	if collectRecords(); recordCount != int(arrivalBudget.burst) {
+		t.Errorf("record_count=%d in the first collection of %d arrivals, expected %v", recordCount, listenerCount, arrivalBudget.burst)
+	}
+	for range 4 {
+		collectRecords()
+	}
+	if recordCount != listenerCount+1 {
+		t.Errorf("record_count=%d after 2 s, expected every arrival", recordCount)
+	}
 	recordCount = 0
 	for round := range roundCount {
 		reportAll(true, round%2 == 0)
@@ -42,10 +50,10 @@ func TestScoresHaveBudgetAndWithdrawalsHaveNone(t *testing.T) {
 			t.Errorf("slow_count=%d after the first change, expected %d", len(isSlow), listenerCount)
 		}
 	}
-	if limit := scoreBurst + int(scoreRate*(roundCount*protocol.StatusInterval).Seconds()); recordCount > limit {
+	if limit := int(scoreBudget.burst + scoreBudget.recordsPerSecond*(roundCount*protocol.StatusInterval).Seconds()); recordCount > limit {
 		t.Errorf("record_count=%d for %d changes, expected at most %d", recordCount, listenerCount*roundCount, limit)
 	}
-	for range listenerCount * time.Second / scoreRate / protocol.StatusInterval * 11 / 10 {
+	for range 3 * listenerCount / int(scoreBudget.recordsPerSecond) {
 		collectRecords()
 	}
 	if len(isSlow) != listenerCount {

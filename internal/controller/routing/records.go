@@ -148,7 +148,7 @@ func (b *TicketBatch) LeavesHeldListener(offer *Offer, held []*wirev1.HeldTermin
 // announcer holds the records that the next changes announce. It is guarded by Network.mutex.
 type announcer struct {
 	changed map[recordKey]struct{}
-	scores  scoreQueue
+	pacer
 	// denied holds the terminators that policy denies in the state with checkedIndex and checkedBlocks. Each is news once a state allows it.
 	denied        map[recordKey]struct{}
 	checkedIndex  uint64
@@ -158,7 +158,7 @@ type announcer struct {
 }
 
 func newAnnouncer() announcer {
-	return announcer{changed: map[recordKey]struct{}{}, scores: scoreQueue{isQueued: map[recordKey]bool{}}, denied: map[recordKey]struct{}{}, earlyServices: map[ids.Service]struct{}{}}
+	return announcer{changed: map[recordKey]struct{}{}, denied: map[recordKey]struct{}{}, earlyServices: map[ids.Service]struct{}{}}
 }
 
 // markChanged skips what a router reports at first contact during the warm-up, which is news only to this controller.
@@ -222,7 +222,13 @@ func (n *Network) collectRecords(now clock.Instant, state *decision.State) (chan
 	clear(n.changedEgresses)
 	n.markEarlyServices()
 	n.recheckDenied(state)
-	a.releaseScores(now)
+	for _, key := range slices.SortedFunc(maps.Keys(a.changed), compareRecordKeys) {
+		if n.findTerminator(key).takesDials() && !isAddressable(state, key.service) {
+			a.arrivals.add(key)
+			delete(a.changed, key)
+		}
+	}
+	a.releaseRecords(now, a.changed)
 	maps.DeleteFunc(a.changed, func(key recordKey, _ struct{}) bool { return isAddressable(state, key.service) })
 	for _, key := range slices.SortedFunc(maps.Keys(a.changed), compareRecordKeys) {
 		record := n.readRecord(now, key)

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -189,7 +190,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	added.listener.removeEgress(router)
 	added.listener.terminators = append(added.listener.terminators, added)
 	if existing != nil && existing.differsOnlyInScore(added) {
-		n.announcer.markScored(added.getRecordKey())
+		n.announcer.scores.add(added.getRecordKey())
 	} else {
 		n.markChanged(added)
 	}
@@ -213,7 +214,11 @@ func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
 	if !removed.isOrphaned {
 		service.lostAt = service.changedAt
 	}
-	n.markChanged(removed)
+	if removed.announcedState.liveness == discovery.Lost {
+		n.announcer.departures.add(removed.getRecordKey())
+	} else {
+		n.markChanged(removed)
+	}
 	if key.host != 0 {
 		service.removedAccesses = append(service.removedAccesses[max(0, len(service.removedAccesses)+1-maxRemovedAccesses):], removed.listener.NewAccess(router.id))
 	}

@@ -133,7 +133,7 @@ func (t *Ingress) HandleAvailability(now clock.Instant) {
 
 // HandleChanges asks again for every ticket and route that changes names.
 func (t *Ingress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
-	t.tickets.applyPresence(now, changes.Presence)
+	t.tickets.applyPresence(now, changes)
 	// Most writes name only identities, of which an ingress knows few.
 	hasKnownIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool { return t.tickets.listenerCounts[ids.Identity(id)] > 0 })
 	if hasKnownIdentity || changes.Everything || changes.Lost != nil || len(changes.Services)+len(changes.Routers) > 0 {

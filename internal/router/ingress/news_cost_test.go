@@ -101,7 +101,7 @@ func TestCopyOfRecordIsNotApplied(t *testing.T) {
 	s, cached := newIdleTicket(t)
 	records := []*discovery.Record{newWithdrawal(1, 2), newSlowRecord(2, 2)}
 	s.announceRecords(records...)
-	copies := []*wirev1.ServiceChange{{ServiceId: 1, Records: []*discovery.Record{records[0].CloneVT(), records[1].CloneVT()}}}
+	copies := (&wirev1.Changes{Presence: []*wirev1.ServiceChange{{ServiceId: 1, Records: records}}}).CloneVT()
 	if count := testing.AllocsPerRun(4, func() { s.ingress.tickets.applyPresence(s.now, copies) }); count != 0 {
 		t.Errorf("allocation_count=%v for another controller's copy, expected 0", count)
 	}
@@ -131,5 +131,33 @@ func TestServiceThatNobodyDialsIsRankedAtItsNextDial(t *testing.T) {
 	s.client.newOffer(s.now, cached, 0)
 	if slow, other := cached.listeners[0], cached.listeners[1]; slow.rank <= other.rank {
 		t.Errorf("ranks = %d and %d, expected the slow listener behind the other", slow.rank, other.rank)
+	}
+}
+
+func (s *ticketSource) announceLostEgress(incarnation uint64) {
+	s.ingress.HandleChanges(s.now, &wirev1.Changes{LostEgresses: []*wirev1.RouterIncarnation{{RouterId: 2, Incarnation: incarnation}}})
+	s.runFor(time.Millisecond)
+}
+
+func TestLostEgressRetainsListenersOfItsIncarnationUntilTheirRecordsReturn(t *testing.T) {
+	s, _ := newIdleTicket(t)
+	s.announceRecords(newRecord(1, 1))
+	if s.announceLostEgress(2); len(s.listOnline()) != 2 {
+		t.Errorf("online = %v after the loss of another incarnation, expected both", s.listOnline())
+	}
+	if s.announceLostEgress(1); len(s.listOnline()) != 0 {
+		t.Errorf("online = %v after the loss, expected none", s.listOnline())
+	}
+	if s.announceRecords(newRecord(1, 1)); !slices.Equal(s.listOnline(), []ids.Binding{1}) {
+		t.Errorf("online = %v after the same record as before the loss, expected listener 1", s.listOnline())
+	}
+}
+
+func TestReplyThatLossOfEgressHasPassedIsAskedForAgain(t *testing.T) {
+	s := newTicketSource(t)
+	s.resolveService()
+	s.announceLostEgress(1)
+	if s.answerRequest(0, newRecord(1, 1)); len(s.requests) != 1 {
+		t.Errorf("request_count=%d, expected 1", len(s.requests))
 	}
 }

@@ -8,20 +8,25 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// routeIndex holds, for each router, the entries with a path through it or to it. So news of a router or a link
+// routeIndex holds, for each router, the entries that have it as an egress or on a path. So news of a router or a link
 // costs an ingress only the entries that it concerns. handleChange keeps the index current.
 type routeIndex map[ids.Router][]*routeEntry
 
-// setPaths replaces the paths under which the index holds entry.
-func (x routeIndex) setPaths(entry *routeEntry, paths ...protocol.Path) {
-	var routers []ids.Router
-	for _, path := range paths {
+// listRouters returns the routers under which the index must hold the entry.
+func (e *routeEntry) listRouters() []ids.Router {
+	routers := slices.DeleteFunc(slices.Clone(e.key[:]), func(egress ids.Router) bool { return egress == 0 })
+	for _, path := range [...]protocol.Path{e.routes[0].path, e.routes[1].path, e.detour.formerPath} {
 		for index := 1; index < path.Len(); index++ {
 			if router := path.At(index); !slices.Contains(routers, router) {
 				routers = append(routers, router)
 			}
 		}
 	}
+	return routers
+}
+
+// setRouters replaces the routers under which the index holds entry.
+func (x routeIndex) setRouters(entry *routeEntry, routers []ids.Router) {
 	for _, router := range entry.indexedRouters {
 		if slices.Contains(routers, router) {
 			continue

@@ -84,6 +84,7 @@ func (t *routeTable) acquire(key routeKey, user *listener) *routeEntry {
 		entry = &routeEntry{table: t, key: key, requestedAt: -clock.Instant(downTime)}
 		entry.announcement.Fire = entry.announce
 		t.entries.Set(key, entry)
+		t.byRouter.setRouters(entry, entry.listRouters())
 	}
 	entry.users.Set(user, user)
 	return entry
@@ -92,7 +93,7 @@ func (t *routeTable) acquire(key routeKey, user *listener) *routeEntry {
 func (e *routeEntry) release(user *listener) {
 	if e.users.Delete(user); e.users.Len() == 0 {
 		e.table.entries.Delete(e.key)
-		e.table.byRouter.setPaths(e)
+		e.table.byRouter.setRouters(e, nil)
 		e.table.detours.Delete(e)
 		e.table.refreshes.Remove(e)
 	}

@@ -243,7 +243,7 @@ func (e *routeEntry) handleChange(now clock.Instant) {
 // updateIndex follows each change of the entry's paths.
 func (e *routeEntry) updateIndex() {
 	if t := e.table; e.users.Len() > 0 {
-		t.byRouter.setPaths(e, e.routes[0].path, e.routes[1].path, e.detour.formerPath)
+		t.byRouter.setRouters(e, e.listRouters())
 		if len(t.slowLinks) > 0 {
 			t.detours.Set(e, e)
 		}

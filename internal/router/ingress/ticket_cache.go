@@ -181,13 +181,14 @@ type ticketCache struct {
 	refreshes      *controllers.Batcher[*service]
 	// distancesUs holds the last RegionDistance of each region, so that listeners from different answers compare.
 	distancesUs map[uint32]uint32
+	losses      egressLosses
 	// nowMs is the last readTimeMs, which precedes each use of a ticket. It spares each listener a reading of the clock.
 	nowMs int64
 }
 
 func newTicketCache(routes *routeTable) *ticketCache {
 	c := &ticketCache{environment: routes.environment, routes: routes, byName: map[ticketName]*service{}, listeners: map[ids.Binding]*listener{}, listenerCounts: map[ids.Identity]int{}}
-	c.distancesUs = map[uint32]uint32{}
+	c.distancesUs, c.losses = map[uint32]uint32{}, egressLosses{}
 	c.refreshes = controllers.NewBatcher(c.pool, controllers.BatchOptions[*service]{
 		Need: controllers.NeedDial, MaxSize: maxTicketBatchSize, NewRequest: newTicketRequest, HandleReply: c.handleReply,
 		IsLive: func(cached *service) bool { return c.byID.Has(cached.ticketKey) }, IsOvertaken: (*service).isOvertaken, IsIncomplete: (*service).needsOtherOpinion,
@@ -286,6 +287,7 @@ func (c *ticketCache) recheck(now clock.Instant, changes *wirev1.Changes) {
 
 // sweep refreshes the tickets that are due or that recent news may improve, and deletes those that nothing uses.
 func (c *ticketCache) sweep(now clock.Instant) {
+	c.losses.removeExpired(now)
 	for _, cached := range c.byID.CloneValues() {
 		cached.sweepWatch(now)
 		if cached.rankedDigest != c.pool.Feed.SettingsDigest() {

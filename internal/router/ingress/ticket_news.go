@@ -53,12 +53,12 @@ func (n *serviceNews) findNews(record *discovery.Record) int {
 }
 
 // skipCopy reports whether record repeats the last announcement of its terminator, as every further controller's does. It then only records its time.
-func (n *serviceNews) skipCopy(now clock.Instant, record *discovery.Record) bool {
-	index := n.findNews(record)
-	if index < 0 || !record.EqualVT(n.news[index].announced) {
+func (s *service) skipCopy(now clock.Instant, record *discovery.Record) bool {
+	index := s.findNews(record)
+	if index < 0 || !record.EqualVT(s.news[index].announced) || s.cache.losses.isLostSince(record, s.news[index].receivedAt) {
 		return false
 	}
-	n.news[index].receivedAt = now
+	s.news[index].receivedAt = now
 	return true
 }
 
@@ -135,7 +135,9 @@ func (s *service) lacksTerminator(record *discovery.Record) bool {
 
 // lacksNews reports whether the ticket lacks a terminator that was announced after since.
 func (s *service) lacksNews(since clock.Instant) bool {
-	return slices.ContainsFunc(s.news, func(each receivedRecord) bool { return each.receivedAt > since && s.lacksTerminator(each.Record) })
+	return slices.ContainsFunc(s.news, func(each receivedRecord) bool {
+		return each.receivedAt > since && !s.cache.losses.isLostSince(each.Record, each.receivedAt) && s.lacksTerminator(each.Record)
+	})
 }
 
 // isOvertaken reports whether the ticket, which was requested at requestedAt, may be older than the last
@@ -146,7 +148,12 @@ func (s *service) isOvertaken(requestedAt clock.Instant) bool {
 		held, index := s.findHeld(each.Record)
 		return each.receivedAt > requestedAt && held != nil && discovery.IsOffline(each.Record) != discovery.IsOffline(held.terminators[index].record)
 	}
-	return s.overflowedAt > requestedAt || s.lacksNews(requestedAt) || slices.ContainsFunc(s.news, isContradicted)
+	hasLostEgress := func(listed *listener) bool {
+		return slices.ContainsFunc(listed.terminators, func(held terminator) bool {
+			return !discovery.IsOffline(held.record) && s.cache.losses.isLostSince(held.record, requestedAt+1)
+		})
+	}
+	return s.overflowedAt > requestedAt || s.lacksNews(requestedAt) || slices.ContainsFunc(s.news, isContradicted) || slices.ContainsFunc(s.listeners, hasLostEgress)
 }
 
 // countCompetitive returns the number of listeners that take dials, and that no omitted one is known to outrank.
@@ -177,9 +184,6 @@ func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (
 			hasNews = hasNews || s.lacksTerminator(merged)
 		}
 	}
-	if s.isRankObserved() {
-		s.rankIfOutdated(now)
-	}
 	return hasNews, hasWithdrawal
 }
 
@@ -187,9 +191,9 @@ func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (
 func (s *service) isPrefetching() bool { return s.index == 0 && s.pendingRequestCount > 0 }
 
 // applyPresence asks at once for a ticket that cannot be offered as it is, and for a few that lack a listener.
-func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.ServiceChange) {
+func (c *ticketCache) applyPresence(now clock.Instant, changes *wirev1.Changes) {
 	var unusable []*service
-	for _, change := range changes {
+	for _, change := range changes.Presence {
 		cached := c.byID.Get(ticketKey{id: ids.Service(change.ServiceId)})
 		if cached == nil {
 			continue
@@ -201,25 +205,33 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 			unusable = append(unusable, cached)
 			continue
 		}
-		hasNews, hasWithdrawal := cached.applyRecords(now, change.Records)
-		if !hasNews && !hasWithdrawal && cached.cutoff == nil {
-			continue
-		}
-		cached.rankIfOutdated(now)
-		competitiveCount := cached.countCompetitive()
-		hasNews = hasNews || cached.cutoff != nil && competitiveCount < minCompetitiveCount
-		cached.setOutdated(now, cached.isOutdated || hasNews)
-		if cached.isPrefetching() {
-			continue
-		}
-		if competitiveCount == 0 && (hasNews || hasWithdrawal) {
+		if hasNews, hasWithdrawal := cached.applyRecords(now, change.Records); cached.reviewTicket(now, hasNews, hasWithdrawal) {
 			unusable = append(unusable, cached)
-		} else if hasNews {
-			// The line may be cut before the next sweep.
-			c.refreshes.AddIfIdle(cached, now)
 		}
 	}
-	c.refresh(now, now, unusable)
+	c.refresh(now, now, append(unusable, c.applyLostEgresses(now, changes.LostEgresses)...))
+}
+
+// reviewTicket follows the results of applyRecords, and reports whether the ticket must be replaced at once.
+func (s *service) reviewTicket(now clock.Instant, hasNews, hasWithdrawal bool) (isUnusable bool) {
+	needsCount := hasNews || hasWithdrawal || s.cutoff != nil
+	if needsCount || s.isRankObserved() {
+		s.rankIfOutdated(now)
+	}
+	if !needsCount {
+		return false
+	}
+	competitiveCount := s.countCompetitive()
+	hasNews = hasNews || s.cutoff != nil && competitiveCount < minCompetitiveCount
+	s.setOutdated(now, s.isOutdated || hasNews)
+	if s.isPrefetching() {
+		return false
+	}
+	if competitiveCount > 0 && hasNews {
+		// The line may be cut before the next sweep.
+		s.cache.refreshes.AddIfIdle(s, now)
+	}
+	return competitiveCount == 0 && (hasNews || hasWithdrawal)
 }
 
 // isImprovable reports whether the ticket's controller knew too little, or a listener has left one of its two egresses for good.
