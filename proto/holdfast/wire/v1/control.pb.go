@@ -1835,6 +1835,8 @@ type Changes struct {
 	LostLinks []*Link `protobuf:"bytes,9,rep,name=lost_links,json=lostLinks,proto3" json:"lost_links,omitempty"`
 	// Whether a transit router or a link came up, so that an incomplete RouteEntry may improve.
 	HasNewLinks bool `protobuf:"varint,10,opt,name=has_new_links,json=hasNewLinks,proto3" json:"has_new_links,omitempty"`
+	// Each stands for a record with EGRESS_LIVENESS_LOST of every terminator of that incarnation, and applies after presence.
+	LostEgresses []*RouterIncarnation `protobuf:"bytes,102,rep,name=lost_egresses,json=lostEgresses,proto3" json:"lost_egresses,omitempty"`
 	// The indexes whose writes a forced recovery may have undone. An answer at any other is not affected by it.
 	Lost *IndexRange `protobuf:"bytes,11,opt,name=lost,proto3" json:"lost,omitempty"`
 	// For a router of v0.4.1: what has no access at revocation_index. The rest of a long list follows in later statuses.
@@ -1941,6 +1943,13 @@ func (x *Changes) GetHasNewLinks() bool {
 		return x.HasNewLinks
 	}
 	return false
+}
+
+func (x *Changes) GetLostEgresses() []*RouterIncarnation {
+	if x != nil {
+		return x.LostEgresses
+	}
+	return nil
 }
 
 func (x *Changes) GetLost() *IndexRange {
@@ -6627,7 +6636,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10ReadIndexRequest\"I\n" +
 	"\x0eReadIndexReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
-	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\x99\x04\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xe3\x04\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
 	"\n" +
@@ -6644,7 +6653,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"lost_links\x18\t \x03(\v2\x16.holdfast.wire.v1.LinkR\tlostLinks\x12\"\n" +
 	"\rhas_new_links\x18\n" +
-	" \x01(\bR\vhasNewLinks\x120\n" +
+	" \x01(\bR\vhasNewLinks\x12H\n" +
+	"\rlost_egresses\x18f \x03(\v2#.holdfast.wire.v1.RouterIncarnationR\flostEgresses\x120\n" +
 	"\x04lost\x18\v \x01(\v2\x1c.holdfast.wire.v1.IndexRangeR\x04lost\x122\n" +
 	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\xae\x01\n" +
 	"\x06Denial\x12\x1f\n" +
@@ -7236,67 +7246,68 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	16,  // 58: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
 	17,  // 59: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
 	57,  // 60: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	15,  // 61: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	14,  // 62: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	85,  // 63: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
-	20,  // 64: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	14,  // 65: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	22,  // 66: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	23,  // 67: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	24,  // 68: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	26,  // 69: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	28,  // 70: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	30,  // 71: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	31,  // 72: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	81,  // 73: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	42,  // 74: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	86,  // 75: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	34,  // 76: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	36,  // 77: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	31,  // 78: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	38,  // 79: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	34,  // 80: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	76,  // 81: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	87,  // 82: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	86,  // 83: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	31,  // 84: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	44,  // 85: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
-	44,  // 86: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
-	44,  // 87: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
-	47,  // 88: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
-	47,  // 89: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	31,  // 90: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	51,  // 91: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	34,  // 92: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	88,  // 93: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	89,  // 94: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	85,  // 95: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	2,   // 96: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	51,  // 97: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	60,  // 98: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	88,  // 99: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	89,  // 100: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	85,  // 101: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	2,   // 102: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	90,  // 103: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	89,  // 104: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	31,  // 105: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	91,  // 106: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	31,  // 107: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	60,  // 108: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	61,  // 109: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	92,  // 110: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	61,  // 111: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	62,  // 112: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	65,  // 113: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	60,  // 114: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	70,  // 115: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	31,  // 116: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	17,  // 61: holdfast.wire.v1.Changes.lost_egresses:type_name -> holdfast.wire.v1.RouterIncarnation
+	15,  // 62: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	14,  // 63: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	85,  // 64: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
+	20,  // 65: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	14,  // 66: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	22,  // 67: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	23,  // 68: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	24,  // 69: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	26,  // 70: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	28,  // 71: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	30,  // 72: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	31,  // 73: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	81,  // 74: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	42,  // 75: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	86,  // 76: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	34,  // 77: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	36,  // 78: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	31,  // 79: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	38,  // 80: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	34,  // 81: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	76,  // 82: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	87,  // 83: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	86,  // 84: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	31,  // 85: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	44,  // 86: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	44,  // 87: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	44,  // 88: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	47,  // 89: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	47,  // 90: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	31,  // 91: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	51,  // 92: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	34,  // 93: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	88,  // 94: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	89,  // 95: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	85,  // 96: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	2,   // 97: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	51,  // 98: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	60,  // 99: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	88,  // 100: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	89,  // 101: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	85,  // 102: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	2,   // 103: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	90,  // 104: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	89,  // 105: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	31,  // 106: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	91,  // 107: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	31,  // 108: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	60,  // 109: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	61,  // 110: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	92,  // 111: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	61,  // 112: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	62,  // 113: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	65,  // 114: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	60,  // 115: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	70,  // 116: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	31,  // 117: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }

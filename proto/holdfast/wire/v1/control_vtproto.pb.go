@@ -711,6 +711,13 @@ func (m *Changes) CloneVT() *Changes {
 		}
 		r.LostLinks = tmpContainer
 	}
+	if rhs := m.LostEgresses; rhs != nil {
+		tmpContainer := make([]*RouterIncarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LostEgresses = tmpContainer
+	}
 	if rhs := m.Denials; rhs != nil {
 		tmpContainer := make([]*Denial, len(rhs))
 		for k, v := range rhs {
@@ -3961,6 +3968,23 @@ func (this *Changes) EqualVT(that *Changes) bool {
 			}
 			if q == nil {
 				q = &Denial{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.LostEgresses) != len(that.LostEgresses) {
+		return false
+	}
+	for i, vx := range this.LostEgresses {
+		vy := that.LostEgresses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RouterIncarnation{}
+			}
+			if q == nil {
+				q = &RouterIncarnation{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -8294,6 +8318,20 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LostEgresses) > 0 {
+		for iNdEx := len(m.LostEgresses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostEgresses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.Denials) > 0 {
 		for iNdEx := len(m.Denials) - 1; iNdEx >= 0; iNdEx-- {
@@ -13822,6 +13860,12 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if len(m.Denials) > 0 {
 		for _, e := range m.Denials {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LostEgresses) > 0 {
+		for _, e := range m.LostEgresses {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -19906,6 +19950,40 @@ func (m *Changes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Denials = append(m.Denials, &Denial{})
 			if err := m.Denials[len(m.Denials)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 102:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEgresses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostEgresses = append(m.LostEgresses, &RouterIncarnation{})
+			if err := m.LostEgresses[len(m.LostEgresses)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
