@@ -82,18 +82,27 @@ func (d *Driver) Lock() {
 }
 
 // Unlock sets the timer, releases the lock, and then writes the frames that were sent under it.
-func (d *Driver) Unlock() {
+func (d *Driver) Unlock() { flushPooled(d.release()) }
+
+// release is Unlock without the write. It returns the argument of flushPooled.
+func (d *Driver) release() (pending *transport.Batch) {
 	if d.config.BeforeUnlock != nil {
 		d.config.BeforeUnlock(d.now)
 	}
 	if !d.isClosed {
 		d.alarm.set(d.now, max(d.config.Timers.Deadline(), d.resumeAt))
 	}
-	batch, isBatchPooled := d.batch, d.isBatchPooled
-	d.batch = nil
-	d.isBatchPooled = false
+	if d.isBatchPooled {
+		pending = d.batch
+	}
+	d.batch, d.isBatchPooled = nil, false
 	d.mutex.Unlock()
-	if isBatchPooled {
+	return pending
+}
+
+// flushPooled flushes batch and returns it to batchPool, unless it is nil.
+func flushPooled(batch *transport.Batch) {
+	if batch != nil {
 		batch.Flush()
 		batchPool.Put(batch)
 	}

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -67,4 +68,27 @@ func TestLateInputDoesNotStarveTurn(t *testing.T) {
 			t.Fatal("no turn began within 10s of late input")
 		}
 	}
+}
+
+// Passing the turn on may yield the processor, so it must not happen under the lock.
+func TestGroupKeepsItsTurnWhileItHoldsTheLock(t *testing.T) {
+	d := New(Config{})
+	defer d.Close()
+	d.Lock()
+	group := d.GetOrCreateGroup(1)
+	d.Unlock()
+	var holders sync.WaitGroup
+	for range 8 {
+		holders.Go(func() {
+			for range 4 {
+				group.Lock()
+				time.Sleep(time.Millisecond)
+				if count := d.waiterCount.Load(); count > 0 {
+					t.Errorf("waiter_count=%d while the group holds the lock, expected its other goroutines to wait for their turn", count)
+				}
+				group.Unlock()
+			}
+		})
+	}
+	holders.Wait()
 }

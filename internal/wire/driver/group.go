@@ -13,7 +13,8 @@ const groupCount = 64
 // waits for that lock, so hundreds of busy streams of one identity delay another identity by one hold.
 type Group struct {
 	*Driver
-	// turn is held while its holder waits for the Driver.
+	// turn is held until the Driver's lock is released. A contended sync.Mutex may yield the processor in Unlock,
+	// and a goroutine that did so with the Driver's lock would stop all others. See journal/host-lock.md.
 	turn sync.Mutex
 }
 
@@ -21,7 +22,13 @@ type Group struct {
 func (g *Group) Lock() {
 	g.turn.Lock()
 	g.Driver.Lock()
+}
+
+// Unlock is Driver.Unlock, and admits the group's next waiter before it writes.
+func (g *Group) Unlock() {
+	pending := g.release()
 	g.turn.Unlock()
+	flushPooled(pending)
 }
 
 // GetOrCreateGroup returns the Group of identity. The caller holds the Driver's lock.
