@@ -25,6 +25,8 @@ const (
 	maxRecordBatchSize  = 5000
 	// pruneRoundCount is the number of maintenance rounds between two scans of the cached statements.
 	pruneRoundCount = 60
+	// neighborRoundCount is the number of maintenance rounds between two measurements of the distances of regions.
+	neighborRoundCount = 5
 )
 
 func (c *Controller) runMaintenance() {
@@ -50,7 +52,11 @@ func (c *Controller) runMaintenance() {
 		}
 		c.savePeerAddresses()
 		c.activateRevision()
-		for _, transaction := range []*apiv1.Transaction{c.buildRotationUpdate(), c.buildAddressUpdate(), c.gateway.Load().BuildRecordBatch(maxRecordBatchSize), roleChanges} {
+		transactions := []*apiv1.Transaction{c.buildRotationUpdate(), c.buildAddressUpdate(), c.gateway.Load().BuildRecordBatch(maxRecordBatchSize), roleChanges}
+		if round%neighborRoundCount == 0 {
+			transactions = append(transactions, c.gateway.Load().BuildNeighborUpdate())
+		}
+		for _, transaction := range transactions {
 			if len(transaction.Puts)+len(transaction.Updates) == 0 {
 				continue
 			}

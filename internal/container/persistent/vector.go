@@ -1,6 +1,9 @@
 package persistent
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // Vector maps sparse IDs to values. The zero value of T means absent.
 type Vector[T comparable] struct {
@@ -62,4 +65,19 @@ func (v *Vector[T]) Entries() iter.Seq2[uint32, T] {
 			}
 		}
 	}
+}
+
+// ListChangedIDs returns the IDs whose values differ from those of other, ascending. It costs as NotSharedWith does.
+func (v *Vector[T]) ListChangedIDs(other *Vector[T]) (changedIDs []uint32) {
+	for _, versions := range [2][2]*Vector[T]{{v, other}, {other, v}} {
+		for firstID, page := range versions[0].pages.NotSharedWith(&versions[1].pages) {
+			for offset, value := range page {
+				if id := firstID + uint32(offset); value != versions[1].Get(id) {
+					changedIDs = append(changedIDs, id)
+				}
+			}
+		}
+	}
+	slices.Sort(changedIDs)
+	return slices.Compact(changedIDs)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -90,7 +91,7 @@ func (s *Server) GetDirectory(ctx context.Context, request *apiv1.GetDirectoryRe
 		if len(request.RouterIds) > maxNamedRouters {
 			return nil, apierror.New(apierror.InvalidArgument, "router_ids has %d entries, expected at most %d", len(request.RouterIds), maxNamedRouters)
 		}
-		directory := s.buildDirectory(peer.Role, peer.ID, request.Routers)
+		directory := s.buildDirectory(ctx, peer.Role, peer.ID, request.Routers)
 		directory.RouterNames = map[uint32]string{}
 		for _, id := range request.RouterIds {
 			if peer.Role == pki.RoleIdentity && s.Gateway.MayBeOnPath(ids.Identity(peer.ID), ids.Router(id)) {
@@ -108,7 +109,7 @@ func (s *Server) RenewCertificate(ctx context.Context, request *apiv1.RenewCerti
 		if err != nil {
 			return nil, err
 		}
-		return &apiv1.RenewCertificateResponse{Chain: reply.Chain, Directory: s.buildDirectory(peer.Role, peer.ID, nil)}, nil
+		return &apiv1.RenewCertificateResponse{Chain: reply.Chain, Directory: s.buildDirectory(ctx, peer.Role, peer.ID, nil)}, nil
 	})
 }
 
@@ -120,12 +121,12 @@ func listControllerAddresses(snapshot *store.Snapshot) []string {
 	return addresses
 }
 
-func (s *Server) buildDirectory(role pki.Role, id uint32, requestedRouters []string) *apiv1.Directory {
+func (s *Server) buildDirectory(ctx context.Context, role pki.Role, id uint32, requestedRouters []string) *apiv1.Directory {
 	if role != pki.RoleIdentity {
 		id = 0
 	}
 	current := s.Gateway.ReadState()
-	directory := s.Gateway.BuildDirectory(&current, ids.Identity(id), requestedRouters)
+	directory := s.Gateway.BuildDirectory(&current, routerapi.DirectoryRequest{Identity: ids.Identity(id), Routers: requestedRouters, SourceAddress: readAccess(ctx).sourceAddress})
 	// After a move or a restore, the committed address is an old one until this member has replaced it.
 	if current.Snapshot.Controller(ids.Controller(s.ReadCredentials().ID)) != nil && !slices.Contains(directory.Controllers, s.AdvertiseAddress) {
 		directory.Controllers = append(directory.Controllers, s.AdvertiseAddress)

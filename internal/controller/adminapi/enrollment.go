@@ -194,7 +194,7 @@ func (s *Server) Enroll(ctx context.Context, request *apiv1.EnrollRequest) (*api
 	s.Devices.RecordIssuance(holder)
 	// The enrolled key has no other certificate.
 	s.Devices.RecordRoot(holder, credentials.ReadRootID())
-	return &apiv1.EnrollResponse{Index: applied.Index, Chain: chain, Directory: s.buildDirectory(subject.Role, subject.ID, nil)}, nil
+	return &apiv1.EnrollResponse{Index: applied.Index, Chain: chain, Directory: s.buildDirectory(ctx, subject.Role, subject.ID, nil)}, nil
 }
 
 // commitEnrollment evaluates the request before proposing it, so that an

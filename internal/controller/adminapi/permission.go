@@ -95,6 +95,8 @@ type access struct {
 	// operationID is the value of apicodec.OperationHeader, or 0.
 	operationID uint64
 	header      http.Header
+	// sourceAddress is the remote address of the connection.
+	sourceAddress string
 }
 
 type accessKey struct{}
@@ -120,7 +122,7 @@ func applyRules(routes *http.ServeMux, listener listeners) http.Handler {
 			http.NotFound(writer, request)
 			return
 		}
-		current := access{required: matched.permission, isLocal: listener == onLocalSocket, header: request.Header}
+		current := access{required: matched.permission, isLocal: listener == onLocalSocket, header: request.Header, sourceAddress: request.RemoteAddr}
 		current.operationID, _ = strconv.ParseUint(request.Header.Get(apicodec.OperationHeader), 10, 64)
 		if scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 			current.idToken = credential

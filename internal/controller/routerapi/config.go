@@ -2,33 +2,69 @@ package routerapi
 
 import (
 	"crypto/sha256"
+	"slices"
+	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// readPlan returns a plan that is at least as recent as snapshot.
-func (g *Gateway) readPlan(snapshot *store.Snapshot) *routing.Plan {
-	g.planMutex.Lock()
-	defer g.planMutex.Unlock()
-	if g.plan == nil || g.plan.Index() < routing.ComputePlanIndex(snapshot) {
-		g.plan = routing.NewPlan(snapshot)
-	}
-	return g.plan
+// staleConfigs holds the reasons, apart from a new plan, to check routers' configurations. The zero value is empty.
+type staleConfigs struct {
+	// mutex is a leaf.
+	mutex       sync.Mutex
+	connections []*Connection
+	// movedTransits holds the transit routers with a new address. Only those are dialed.
+	movedTransits []ids.Router
 }
 
-// PushConfigs sends the configurations that have changed. Only transit routers are
-// dialed, so the connection of an edge router changes none. Calls must not overlap.
-func (g *Gateway) PushConfigs() {
-	g.network.SetRouters(g.options.Store)
-	plan := g.readPlan(g.options.Store.Current())
-	if !g.isConfigStale.Swap(false) && plan == g.pushedPlan {
-		return
+func (s *staleConfigs) addConnection(conn *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !conn.isConfigStale {
+		conn.isConfigStale, s.connections = true, append(s.connections, conn)
 	}
+}
+
+func (s *staleConfigs) addMovedTransit(id ids.Router) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.movedTransits = append(s.movedTransits, id)
+}
+
+func (s *staleConfigs) takeAll() (connections []*Connection, movedTransits []ids.Router) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, conn := range s.connections {
+		conn.isConfigStale = false
+	}
+	connections, movedTransits, s.connections, s.movedTransits = s.connections, s.movedTransits, nil, nil
+	return connections, movedTransits
+}
+
+// PushConfigs sends the configurations that have changed. Calls must not overlap.
+func (g *Gateway) PushConfigs() {
+	state := g.ReadState()
+	plan := g.network.UpdatePlan(state.Snapshot)
+	stale, movedTransits := g.staleConfigs.takeAll()
+	changed, isAll := plan.ListChangedRouters(g.pushedPlan)
 	g.pushedPlan = plan
-	for _, conn := range g.listConnections() {
+	for _, id := range movedTransits {
+		changed = append(changed, protocol.ConvertIDs[ids.Router](plan.ListDialers(id))...)
+	}
+	slices.Sort(changed)
+	for _, id := range slices.Compact(changed) {
+		if conn := g.findConnection(id); conn != nil {
+			stale = append(stale, conn)
+		}
+	}
+	if isAll {
+		stale = g.listConnections()
+	}
+	for _, conn := range stale {
 		conn.pushConfig()
 	}
 }
@@ -37,24 +73,27 @@ func (g *Gateway) PushConfigs() {
 func (c *Connection) observeConfigIndex(heldIndex uint64) {
 	c.heldConfigIndex.Store(heldIndex)
 	if heldIndex > c.checkedConfigIndex.Load() && heldIndex <= routing.ComputePlanIndex(c.gateway.options.Store.Current()) {
-		c.gateway.isConfigStale.Store(true)
+		c.gateway.staleConfigs.addConnection(c)
 	}
 }
 
 func (c *Connection) pushConfig() {
 	c.pushMutex.Lock()
 	defer c.pushMutex.Unlock()
+	if c.ingress == nil || c.ingress.conn.Load() != c {
+		return
+	}
 	g := c.gateway
 	state := g.ReadState()
 	if state.CheckLease(lease.Maintain) != nil {
 		// PushConfigs tries again, until the controller is ready.
-		g.isConfigStale.Store(true)
+		g.staleConfigs.addConnection(c)
 		return
 	}
-	plan := g.readPlan(state.Snapshot)
+	plan := g.network.UpdatePlan(state.Snapshot)
 	config := g.network.BuildRouterConfig(plan, c.id)
 	// A router takes a configuration for the proof that its key is enrolled.
-	if _, refusal := state.AuthenticateRouter(c.peer); refusal != nil || config == nil || c.ingress == nil {
+	if _, refusal := state.AuthenticateRouter(c.peer); refusal != nil || config == nil {
 		return
 	}
 	config.Roots, config.RenewBeforeMs = g.ListRoots(state.Snapshot), state.Snapshot.Settings().GetRenewBeforeMs()

@@ -83,12 +83,16 @@ type Connection struct {
 	// permissionsIndex is the log index up to which the router has had, or unsentRemovals holds, the lostPermissions.
 	permissionsIndex uint64
 	feed             feedSubscriber
+	// addressDigest is the directory.Index.AddressDigest that the statuses carry.
+	addressDigest atomic.Uint64
 
 	// pushMutex guards sentConfig, which is a digest. It precedes the locks of routing.Network.
 	pushMutex  sync.Mutex
 	sentConfig [sha256.Size]byte
 	// heldConfigIndex is Heartbeat.config_index. Up to checkedConfigIndex, a configuration that the router holds is known to equal sentConfig or to be replaced by it.
 	heldConfigIndex, checkedConfigIndex atomic.Uint64
+	// isConfigStale means that staleConfigs holds the connection, and is guarded by its mutex.
+	isConfigStale bool
 	// witnessAnswers maps the nonce of each unanswered query to a chan *wirev1.WitnessReport.
 	witnessAnswers sync.Map
 }
@@ -133,7 +137,8 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 	}
 	c.lanes.ID, c.cursor = uint64(peer.ID), c.selectChangeLog().newCursor()
 	g.options.Witness.ObserveRouter(c.id, hello.Witness)
-	g.network.SetRouters(g.options.Store)
+	g.network.UpdatePlan(state.Snapshot)
+	c.addressDigest.Store(g.network.Directory().AddressDigest())
 	g.sendStatus([]*Connection{c})
 	if err := g.register(c, isVerified); err != nil {
 		return nil, err
@@ -160,7 +165,7 @@ func (g *Gateway) register(conn *Connection, verified bool) error {
 		return nil
 	}
 	if addressChanged {
-		g.isConfigStale.Store(true)
+		g.staleConfigs.addMovedTransit(conn.id)
 	}
 	if !g.ingresses.Has(conn.id) {
 		g.ingresses.Set(conn.id, &ingress{id: conn.id, duplicateLog: rate.Sometimes{Interval: routing.DuplicateRetention}})

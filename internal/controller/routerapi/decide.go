@@ -81,7 +81,7 @@ func (c *Connection) decideLogin(state *decision.State, message *wirev1.RouterMe
 func (c *Connection) decideLookup(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
 	lookUp := c.gateway.LookUpWithSession
 	if message.GetLookup().Directory {
-		lookUp = c.gateway.lookUpDirectory
+		lookUp = c.lookUpDirectory
 	}
 	reply, err := lookUp(state, message.GetLookup())
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Lookup{Lookup: reply}}, err

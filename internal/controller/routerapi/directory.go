@@ -1,14 +1,12 @@
 package routerapi
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
-	"sync"
+	"net/netip"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
-	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/controller/directory"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -16,139 +14,64 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// maxDirectoryRouters bounds the routers that a Directory lists unasked.
-	maxDirectoryRouters = 16
-	maxUnknownRouters   = 64
-	// maxCachedDirectoryEntries bounds the memory of directoryCache, at about 32 MB.
-	maxCachedDirectoryEntries = 1 << 22
-)
+// digestRoundSize is the number of routers that one tick tells of a new address. All their devices then ask for a directory.
+const digestRoundSize = 64
 
-// directoryEntry is an enrolled router. Its address is empty until it has reached this controller.
-type directoryEntry struct {
-	id      ids.Router
-	address *apiv1.RouterAddress
-	// penalty orders routers: online edge routers, then transit, draining and offline ones.
-	penalty int
+// DirectoryRequest says who asks for a directory, and from where.
+type DirectoryRequest struct {
+	Identity ids.Identity
+	// Routers holds names to list beside the best routers.
+	Routers []string
+	// SourceAddress is an IP address with an optional port. Any other value is ignored. Ingress is 0 unless a router relays the request.
+	SourceAddress string
+	Ingress       ids.Router
 }
 
-// directoryCache holds the routers that each set of use_router policies allows, so that the
-// devices which ask after a change of address do not each cost a check of every router.
-type directoryCache struct {
-	// mutex precedes the locks of routing.Network.
-	mutex sync.Mutex
-	// versions identifies the routers, the policies and the presence that the other fields describe.
-	versions   [3]uint64
-	all        []*directoryEntry
-	byPolicies map[string][]*directoryEntry
-	entryCount int
+// parseSource returns the zero value unless address is an IP address, with or without a port.
+func parseSource(address string) netip.Addr {
+	if withPort, err := netip.ParseAddrPort(address); err == nil {
+		return withPort.Addr()
+	}
+	source, _ := netip.ParseAddr(address)
+	return source
 }
 
-func (g *Gateway) listUsableRouters(state *decision.State, identity *store.Identity) []*directoryEntry {
-	cache, snapshot := &g.directory, state.Snapshot
-	client := decision.NewParty(identity)
-	// Among the identities that pass this check, only their policies decide.
-	if !state.Allows(&decision.Access{Client: client}) {
-		return nil
-	}
-	key := snapshot.IdentifyRouterPolicies(identity.ID)
-	versions := [3]uint64{snapshot.Version(apiv1.Kind_KIND_ROUTER), snapshot.Version(apiv1.Kind_KIND_POLICY), g.network.PresenceVersion()}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if cache.byPolicies == nil || cache.versions != versions || cache.entryCount > maxCachedDirectoryEntries {
-		cache.versions = versions
-		cache.all = listDirectoryEntries(snapshot, g.network.ListRouters())
-		cache.byPolicies = map[string][]*directoryEntry{}
-		cache.entryCount = 0
-	}
-	usable, found := cache.byPolicies[key]
-	if !found {
-		for _, entry := range cache.all {
-			if state.Allows(&decision.Access{Client: client, Ingress: entry.id}) {
-				usable = append(usable, entry)
-			}
-		}
-		cache.byPolicies[key] = usable
-		cache.entryCount += len(usable) + len(key)
-	}
-	return usable
-}
-
-func listDirectoryEntries(snapshot *store.Snapshot, routers []routing.RouterStatus) (entries []*directoryEntry) {
-	for _, presence := range routers {
-		router := snapshot.Router(presence.ID)
-		if len(router.GetPublicKey()) == 0 {
-			continue
-		}
-		entry := &directoryEntry{id: presence.ID, address: &apiv1.RouterAddress{Name: router.Name, Address: presence.Address}}
-		switch {
-		case !presence.Alive:
-			entry.penalty = 3
-		case router.GetDraining():
-			entry.penalty = 2
-		case router.Transit:
-			entry.penalty = 1
-		}
-		entries = append(entries, entry)
-	}
-	return entries
-}
-
-// BuildDirectory lists routers only for an identity that exists: the best ones, and those that it
-// requests by name. Ties break by a hash of both IDs, which spreads identities evenly and is stable.
-func (g *Gateway) BuildDirectory(state *decision.State, id ids.Identity, requested []string) *apiv1.Directory {
+// BuildDirectory lists routers only for an identity that exists.
+func (g *Gateway) BuildDirectory(state *decision.State, request DirectoryRequest) *apiv1.Directory {
 	snapshot := state.Snapshot
-	directory := &apiv1.Directory{Index: snapshot.Index(), Roots: g.ListRoots(snapshot), RevokedIssuers: snapshot.Settings().GetRevokedIssuers()}
+	built := &apiv1.Directory{Index: snapshot.Index(), Roots: g.ListRoots(snapshot), RevokedIssuers: snapshot.Settings().GetRevokedIssuers()}
 	for controller := range snapshot.Controllers() {
-		directory.Controllers = append(directory.Controllers, controller.Address)
+		built.Controllers = append(built.Controllers, controller.Address)
 	}
-	identity, found := snapshot.Identity(id)
-	if !found {
-		return directory
+	identity, found := snapshot.Identity(request.Identity)
+	client := decision.NewParty(&identity)
+	if !found || !state.Allows(&decision.Access{Client: client}) {
+		return built
 	}
-	hashEntry := func(entry *directoryEntry) uint64 { return protocol.HashCircuit(uint64(id)<<32 | uint64(entry.id)) }
-	compareEntries := func(a, b *directoryEntry) int {
-		return cmp.Or(a.penalty-b.penalty, cmp.Compare(hashEntry(a), hashEntry(b)))
+	query := &directory.Query{
+		Identity: identity.ID, Attributes: identity.Attributes, Source: parseSource(request.SourceAddress), Ingress: request.Ingress,
+		// state has allowed the identity itself, so only its policies decide.
+		Allows: func(router ids.Router) bool { return snapshot.CanUseRouter(identity.ID, router) },
 	}
-	isRequested := make(map[string]bool, len(requested))
-	for _, name := range requested {
-		isRequested[name] = true
+	query.Permitted, query.Named = snapshot.ListRouterSelectors(identity.ID)
+	for _, name := range request.Routers {
+		query.Requested = append(query.Requested, ids.Router(snapshot.RouterByName(name).GetId()))
 	}
-	var best, named []*directoryEntry
-	for _, entry := range g.listUsableRouters(state, &identity) {
-		if entry.address.Address == "" {
-			if len(directory.UnknownRouters) < maxUnknownRouters || isRequested[entry.address.Name] {
-				directory.UnknownRouters = append(directory.UnknownRouters, entry.address.Name)
-			}
-			continue
-		}
-		if isRequested[entry.address.Name] {
-			named = append(named, entry)
-		}
-		if len(best) < maxDirectoryRouters || compareEntries(entry, best[len(best)-1]) < 0 {
-			position, _ := slices.BinarySearchFunc(best, entry, compareEntries)
-			best = slices.Insert(best, position, entry)
-			best = best[:min(len(best), maxDirectoryRouters)]
-		}
-	}
-	best = append(best, named...)
-	slices.SortFunc(best, compareEntries)
-	for _, entry := range slices.Compact(best) {
-		directory.Routers = append(directory.Routers, entry.address)
-	}
-	return directory
+	built.Routers, built.UnknownRouters = g.network.Directory().Select(query)
+	return built
 }
 
 // lookUpDirectory answers a device that reaches no controller itself.
-func (g *Gateway) lookUpDirectory(state *decision.State, lookup *wirev1.LookupRequest) (*wirev1.LookupReply, error) {
+func (c *Connection) lookUpDirectory(state *decision.State, lookup *wirev1.LookupRequest) (*wirev1.LookupReply, error) {
+	g := c.gateway
 	identity, err := state.AuthenticateForLookup(lookup)
 	if err != nil {
 		return nil, err
 	}
-	directory := g.BuildDirectory(state, identity.ID, lookup.Routers)
-	encoded, _ := directory.MarshalVT() // The generated encoder has no failure case.
-	reply := &wirev1.LookupReply{Index: state.Snapshot.Index(), View: encoded, UnheardRouters: directory.UnknownRouters}
-	for _, listed := range directory.Routers {
+	built := g.BuildDirectory(state, DirectoryRequest{identity.ID, lookup.Routers, lookup.SourceAddress, c.id})
+	encoded, _ := built.MarshalVT() // The generated encoder has no failure case.
+	reply := &wirev1.LookupReply{Index: state.Snapshot.Index(), View: encoded, UnheardRouters: built.UnknownRouters}
+	for _, listed := range built.Routers {
 		if !g.network.IsHeard(ids.Router(state.Snapshot.RouterByName(listed.Name).GetId())) {
 			reply.UnheardRouters = append(reply.UnheardRouters, listed.Name)
 		}
@@ -156,8 +79,8 @@ func (g *Gateway) lookUpDirectory(state *decision.State, lookup *wirev1.LookupRe
 	return reply, nil
 }
 
-// computeDirectoryDigest returns Status.directory_digest. It is 0 during the warm-up, because the
-// digest of a partial view would make every device ask for a directory that is worse than its own.
+// computeDirectoryDigest returns Status.directory_digest without the routers' addresses. It is 0 during the warm-up,
+// because the digest of a partial view would make every device ask for a directory that is worse than its own.
 func (g *Gateway) computeDirectoryDigest(snapshot *store.Snapshot) uint64 {
 	if g.network.IsWarmingUp() {
 		return 0
@@ -166,5 +89,34 @@ func (g *Gateway) computeDirectoryDigest(snapshot *store.Snapshot) uint64 {
 	for controller := range snapshot.Controllers() {
 		hash.Write(append([]byte(controller.Address), 0))
 	}
-	return binary.BigEndian.Uint64(hash.Sum(nil)) + g.digests.Load().Addresses
+	return binary.BigEndian.Uint64(hash.Sum(nil))
+}
+
+// completeDirectoryDigest adds the routers' addresses to the result of computeDirectoryDigest.
+func (c *Connection) completeDirectoryDigest(common uint64) uint64 {
+	if common == 0 {
+		return 0
+	}
+	return common + c.addressDigest.Load()
+}
+
+// advanceAddressDigests gives the current digest to the share of connections whose turn the tick is.
+// Controllers take turns by cluster time, so that they change one router's digest together.
+func (g *Gateway) advanceAddressDigests(connections []*Connection) {
+	state, digest := g.ReadState(), g.network.Directory().AddressDigest()
+	tickCount := int64(1 + state.Snapshot.Count(apiv1.Kind_KIND_ROUTER)/digestRoundSize)
+	tick := max(0, state.Status.ClusterTime.UnixMilli()/protocol.StatusInterval.Milliseconds())
+	// A late tick also takes the turns that it has missed. After the warm-up, all turns are due.
+	dueCount := tickCount
+	if g.digestTick != 0 {
+		dueCount = max(1, tick-g.digestTick)
+	}
+	for _, conn := range connections {
+		if (tick+int64(conn.id))%tickCount < dueCount {
+			conn.addressDigest.Store(digest)
+		}
+	}
+	if !g.network.IsWarmingUp() {
+		g.digestTick = tick
+	}
 }

@@ -186,7 +186,7 @@ func (n *fireNetwork) runFor(duration time.Duration) {
 }
 
 func (n *fireNetwork) listPeers(r *fireRouter) (peers []*fireRouter) {
-	for _, peer := range n.gateway.network.BuildRouterConfig(n.gateway.readPlan(n.store.Current()), ids.Router(r.config.Id)).Peers {
+	for _, peer := range n.gateway.network.BuildRouterConfig(n.gateway.network.UpdatePlan(n.store.Current()), ids.Router(r.config.Id)).Peers {
 		peers = append(peers, n.routers[peer.Id-1])
 	}
 	return peers

@@ -89,7 +89,6 @@ type Gateway struct {
 	network      *routing.Network
 	scheduler    *schedule.Scheduler
 	httpsSources [httpsLaneCount]source
-	directory    directoryCache
 	// uncompactedChanges is for routers of v0.4.1, which lack Changes.lost_egresses.
 	changes, uncompactedChanges *changeLog
 	feedPacer                   feedPacer
@@ -104,21 +103,19 @@ type Gateway struct {
 	statsMutex sync.Mutex
 	stats      Stats
 
-	// planMutex is a leaf.
-	planMutex sync.Mutex
-	plan      *routing.Plan
-
-	// pushedPlan belongs to PushConfigs, pushedBlocks to PushBlocks, collectedAccessVersion to CollectChanges, tickedAt and auditedSnapshot to RunTick, and sweptState and sweptAt to SweepCircuits.
+	// pushedPlan belongs to PushConfigs, pushedBlocks to PushBlocks, collectedAccessVersion to CollectChanges, tickedAt, digestTick and auditedSnapshot to RunTick, and sweptState and sweptAt to SweepCircuits.
 	pushedPlan             *routing.Plan
 	pushedBlocks           []*apiv1.PendingBlock
 	collectedAccessVersion uint64
 	auditedSnapshot        *store.Snapshot
 	tickedAt, sweptAt      clock.Instant
 	sweptState             decision.State
+	digestTick             int64
 	// extraSweeperCount is the number of goroutines that help a sweep of every record. It is 0 before Start.
 	extraSweeperCount int
-	// isConfigStale makes PushConfigs run although the plan is the same.
-	isConfigStale atomic.Bool
+	staleConfigs      staleConfigs
+	// proposedNeighbors belongs to BuildNeighborUpdate.
+	proposedNeighbors []*apiv1.RegionNeighbors
 	// wasLeader and nextUrgentLossAt belong to announceChanges.
 	wasLeader        bool
 	nextUrgentLossAt clock.Instant
@@ -152,7 +149,7 @@ func New(options Options) *Gateway {
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.sweptState = g.ReadState()
 	g.digests.Store(&routing.Digests{})
-	g.network.SetRouters(g.options.Store)
+	g.pushedPlan = g.network.UpdatePlan(g.options.Store.Current())
 	return g
 }
 

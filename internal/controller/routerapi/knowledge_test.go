@@ -39,7 +39,7 @@ func TestDirectoryNamesRoutersWithUnknownAddress(t *testing.T) {
 	f := newFixture(t)
 	f.connectRouter(ingressID)
 	state := f.gateway.ReadState()
-	directory := f.gateway.BuildDirectory(&state, hostID, nil)
+	directory := f.gateway.BuildDirectory(&state, DirectoryRequest{Identity: hostID})
 	if len(directory.Routers) != 1 || !slices.Equal(directory.UnknownRouters, []string{"egress"}) {
 		t.Errorf("directory = %v, expected the address of the one connected router, and the name of the other", directory)
 	}

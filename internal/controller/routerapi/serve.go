@@ -85,6 +85,9 @@ func (g *Gateway) serveRouter(wire *transport.Conn, peer pki.Peer, hello *wirev1
 		return err
 	}
 	defer conn.Release()
+	if conn.reporter != nil {
+		conn.reporter.ReportSource(parseSource(wire.RemoteAddr().String()))
+	}
 	for {
 		frame, err := wire.ReadFrame()
 		if err == nil && frame.Type == protocol.FrameMessage {

@@ -33,7 +33,9 @@ func (g *Gateway) sendStatus(connections []*Connection) {
 	message := &wirev1.ControllerMessage{Load: g.scheduler.Load(), Body: &wirev1.ControllerMessage_Status{Status: status}}
 	var batch transport.Batch
 	notices := g.newFeedNotices(state.Snapshot)
+	directoryDigest := status.DirectoryDigest
 	for _, conn := range connections {
+		status.DirectoryDigest = conn.completeDirectoryDigest(directoryDigest)
 		if status.Ready {
 			status.Changes, status.Feed = conn.buildChanges(&state), notices.takeNotice(conn)
 		}

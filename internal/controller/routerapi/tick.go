@@ -26,10 +26,12 @@ func (g *Gateway) runTickLoop() {
 
 // RunTick does what is due once in a protocol.StatusInterval. Calls must not overlap.
 func (g *Gateway) RunTick(now clock.Instant) {
+	connections := g.listConnections()
 	g.digests.Store(g.network.ComputeDigests())
+	g.advanceAddressDigests(connections)
 	g.dropExpiredIngresses(now)
 	g.auditRemovedRouters(now)
-	for _, conn := range g.listConnections() {
+	for _, conn := range connections {
 		conn.checkLiveness(g.tickedAt)
 	}
 	g.tickedAt = now

@@ -18,7 +18,7 @@ func (g *Gateway) ListRouters() []routing.RouterStatus { return g.network.ListRo
 
 // ListLinks returns the planned links and the reported ones.
 func (g *Gateway) ListLinks() []routing.LinkStatus {
-	return g.network.ListLinks(g.readPlan(g.options.Store.Current()))
+	return g.network.ListLinks(g.network.UpdatePlan(g.options.Store.Current()))
 }
 
 // ListTerminators returns the announced terminators in no particular order.

@@ -53,12 +53,15 @@ func (n *Network) noteLinkChange(reporter *routerState, peerID ids.Router, isUp 
 	default:
 		n.lostLinks[newLinkKey(reporter.id, peerID)] = struct{}{}
 		peer.failure.linkLostAt = n.readClock()
+		n.timedRouters.add(peer)
 	}
 }
 
 // listEdgePeers returns the edge routers among the links of router.
 func (n *Network) listEdgePeers(router *routerState) []*routerState {
-	return slices.DeleteFunc(slices.Clone(n.listPossiblePeers(router)), func(peer *routerState) bool { return peer.isTransit || !hasKey(router.links, peer.id) })
+	return slices.DeleteFunc(n.listNeighbors(router), func(peer *routerState) bool {
+		return peer.isTransit || !router.isTransit || !hasKey(router.links, peer.id)
+	})
 }
 
 // noteLoss announces the end of router's current incarnation, once. lastHeardAt is 0 if the controller does not know when it failed.
@@ -107,6 +110,7 @@ func (n *Network) setIncarnation(router *routerState, incarnation ids.Incarnatio
 func (n *Network) retainTerminators(router *routerState) {
 	now := n.readClock()
 	router.failure.retainedUntil = now.Add(protocol.EgressRetention)
+	n.timedRouters.add(router)
 	for key := range router.terminators {
 		n.findService(key.service).lostAt = now
 	}
@@ -129,6 +133,22 @@ func (n *Network) propagateLiveness(router *routerState, previous, next *routerV
 	for _, peer := range n.listEdgePeers(router) {
 		n.refreshRouter(peer)
 	}
+}
+
+func (f *failure) hasTimeout() bool { return f.linkLostAt != 0 || f.retainedUntil != 0 }
+
+func (n *Network) checkTimeouts(now clock.Instant) {
+	for index := 0; index < len(n.timedRouters); index++ {
+		router := n.timedRouters[index]
+		if router.failure.hasTimeout() {
+			n.checkRouterTimeouts(router, now)
+		}
+		if n.timedRouters[index] != router {
+			// The check has added a router with a lesser ID.
+			index, _ = n.timedRouters.search(router.id)
+		}
+	}
+	n.timedRouters = slices.DeleteFunc(n.timedRouters, func(router *routerState) bool { return !router.failure.hasTimeout() })
 }
 
 // checkRouterTimeouts applies the passage of time to the evidence against router.
@@ -170,11 +190,7 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	now := n.readClock()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, router := range n.sortedRouters {
-		if router.failure.linkLostAt != 0 || router.failure.retainedUntil != 0 {
-			n.checkRouterTimeouts(router, now)
-		}
-	}
+	n.checkTimeouts(now)
 	n.recheckRevokedHosts(state)
 	for id, service := range n.watchedServices {
 		n.recordRevokedHosts(state, service)

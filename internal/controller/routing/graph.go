@@ -76,22 +76,32 @@ type hopFilter func(from, to *routerView) bool
 func allowAll(_, _ *routerView) bool { return true }
 
 func (n *Network) readGraph() *graph {
-	if current := n.graph.Load(); current != nil {
-		return current
+	build := n.graph.Load()
+	if build == nil {
+		build = n.prepareGraph()
 	}
+	return (*build)()
+}
+
+// prepareGraph holds the mutex only to read the views, so that no report waits for the build.
+func (n *Network) prepareGraph() *func() *graph {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.graph.Load() == nil {
-		n.graph.Store(newGraph(n.transitRouters))
+		views := make([]*routerView, len(n.transitRouters))
+		for index, router := range n.transitRouters {
+			views[index] = router.view.Load()
+		}
+		n.graph.Store(new(sync.OnceValue(func() *graph { return newGraph(views) })))
 	}
 	return n.graph.Load()
 }
 
-func newGraph(routers []*routerState) *graph {
+func newGraph(routers []*routerView) *graph {
 	g := &graph{byID: map[ids.Router]*transit{}, distances: map[[2]region]int64{}}
 	byRegion := map[region][]attachment{}
 	for index, router := range routers {
-		added := &transit{routerView: router.view.Load(), index: index}
+		added := &transit{routerView: router, index: index}
 		added.readTree = sync.OnceValue(func() tree { return g.search([]attachment{{transit: added}}, allowAll) })
 		byRegion[added.region] = append(byRegion[added.region], attachment{transit: added})
 		g.transits = append(g.transits, added)

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"hash/fnv"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -11,8 +10,12 @@ import (
 
 // isHeard reports whether the controller knows the router's present terminators.
 func (r *routerView) isHeard(now clock.Instant) bool {
-	reporter := r.presenceReporter.Load()
-	return reporter != nil && now.Sub(reporter.readLastHeard()) <= OverdueSilence
+	return r.presenceReporter.Load().isHeard(now)
+}
+
+// isHeard accepts nil.
+func (r *Reporter) isHeard(now clock.Instant) bool {
+	return r != nil && now.Sub(r.readLastHeard()) <= OverdueSilence
 }
 
 // isLost reports whether neighbors have given evidence that the router has failed. It requires Network.mutex.
@@ -20,25 +23,19 @@ func (r *routerState) isLost() bool { return r.failure.isSuspect || r.failure.is
 
 // Digests summarizes what a controller knows about the routers. Each field is equal at controllers that know the same.
 type Digests struct {
-	// Heard is Status.heard_digest, Routes is Status.route_digest, and Addresses covers the addresses of the edge routers.
-	Heard, Routes, Addresses uint64
+	// Heard is Status.heard_digest, and Routes is Status.route_digest.
+	Heard, Routes uint64
 }
 
-// ComputeDigests takes time proportional to the number of routers.
+// ComputeDigests takes no lock, and time proportional to the number of routers.
 func (n *Network) ComputeDigests() *Digests {
 	now, digests := n.readClock(), &Digests{Heard: 1, Routes: 1}
-	for id, router := range *n.routers.Load() {
-		view := router.view.Load()
-		if view.isHeard(now) {
+	for id, router := range n.routers.Load().Entries() {
+		if router.presenceReporter.Load().isHeard(now) {
 			digests.Heard += protocol.HashCircuit(uint64(id))
-			if view.isTransit || router.isEgress.Load() {
+			if router.view.Load().isTransit || router.isEgress.Load() {
 				digests.Routes += protocol.HashCircuit(uint64(id))
 			}
-		}
-		if !view.isTransit && view.address != "" {
-			hash := fnv.New64a()
-			hash.Write([]byte(view.address))
-			digests.Addresses += protocol.HashCircuit(hash.Sum64() + uint64(id))
 		}
 	}
 	return digests
@@ -52,9 +49,9 @@ func (n *Network) MayHaveOtherProcess(id ids.Router, incarnation ids.Incarnation
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return slices.ContainsFunc(n.sortedRouters, func(neighbor *routerState) bool {
-		report, isUp := neighbor.links[id]
-		return isUp && neighbor.isReporting && report.peerIncarnation != incarnation
+	return slices.ContainsFunc(n.linkReporters[id], func(neighborID ids.Router) bool {
+		neighbor := n.findRouter(neighborID)
+		return neighbor.isReporting && neighbor.links[id].peerIncarnation != incarnation
 	})
 }
 

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -61,8 +62,14 @@ func (r *Reporter) ReportLinks(report *wirev1.LinkReport) (err error) {
 			if delete(links, peerID); link.Up && peerID != router.id {
 				links[peerID] = linkReport{min(link.RoundTripUs, maxRoundTripUs), ids.Incarnation(link.PeerIncarnation), link.DelayMs != 0}
 			}
-			if peer := network.findRouter(peerID); peer != nil && !isFull {
-				network.refreshRouter(peer)
+			if isFull {
+				continue
+			}
+			if network.linkReporters.remove(peerID, router.id); hasKey(links, peerID) {
+				network.linkReporters.add(peerID, router.id)
+			}
+			if peer := network.findRouter(peerID); peer != nil {
+				network.refreshPeer(peer, router)
 			}
 		}
 		if !isFull {
@@ -84,21 +91,55 @@ func hasKey(links map[ids.Router]linkReport, id ids.Router) bool {
 	return isFound
 }
 
-// listPossiblePeers relies on every link having a transit router at one end.
-func (n *Network) listPossiblePeers(router *routerState) []*routerState {
-	if router.isTransit {
-		return n.sortedRouters
+// linkReporters holds, for each router, those whose links name it. The former may not be committed yet.
+type linkReporters map[ids.Router][]ids.Router
+
+func (l linkReporters) add(peerID, reporterID ids.Router) {
+	if index, isFound := slices.BinarySearch(l[peerID], reporterID); !isFound {
+		l[peerID] = slices.Insert(l[peerID], index, reporterID)
 	}
-	return n.transitRouters
 }
+
+func (l linkReporters) remove(peerID, reporterID ids.Router) {
+	if index, isFound := slices.BinarySearch(l[peerID], reporterID); isFound {
+		if l[peerID] = slices.Delete(l[peerID], index, index+1); len(l[peerID]) == 0 {
+			delete(l, peerID)
+		}
+	}
+}
+
+// listNeighbors returns the routers that have a link with router by either's report, and those of otherIDs, by ID.
+func (n *Network) listNeighbors(router *routerState, otherIDs ...ids.Router) []*routerState {
+	peerIDs := slices.AppendSeq(slices.Concat(n.linkReporters[router.id], otherIDs), maps.Keys(router.links))
+	slices.Sort(peerIDs)
+	peers := make([]*routerState, 0, len(peerIDs))
+	for _, id := range slices.Compact(peerIDs) {
+		if peer := n.findRouter(id); peer != nil {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// mayLink reports whether a link between a and b counts, which takes a transit router at one end.
+func mayLink(a, b *routerState) bool { return a.isTransit || b.isTransit }
 
 // replaceLinks refreshes router, and each router that has or had a link with it by either's report.
 func (n *Network) replaceLinks(router *routerState, links map[ids.Router]linkReport, isReporting bool) {
-	previous := router.links
+	var lostIDs []ids.Router
+	for peerID := range router.links {
+		if !hasKey(links, peerID) {
+			lostIDs = append(lostIDs, peerID)
+			n.linkReporters.remove(peerID, router.id)
+		}
+	}
+	for peerID := range links {
+		n.linkReporters.add(peerID, router.id)
+	}
 	router.links, router.isReporting = links, isReporting
-	for _, peer := range n.listPossiblePeers(router) {
-		if hasKey(previous, peer.id) || hasKey(links, peer.id) || hasKey(peer.links, router.id) {
-			n.refreshRouter(peer)
+	for _, peer := range n.listNeighbors(router, lostIDs...) {
+		if mayLink(router, peer) {
+			n.refreshPeer(peer, router)
 		}
 	}
 	n.refreshRouter(router)
@@ -137,8 +178,40 @@ func (r *routerState) newView() *routerView {
 // refreshRouter publishes router's view, and propagates what has changed in it.
 func (n *Network) refreshRouter(router *routerState) {
 	isAlive := router.reporter != nil || n.inferIncarnation(router)
+	n.publishView(router, isAlive, n.listUplinks(router))
+}
+
+// refreshPeer is refreshRouter after a change of only the link between peer and changed. A transit router has hundreds of others.
+func (n *Network) refreshPeer(peer, changed *routerState) {
+	view := peer.view.Load()
+	if !peer.isTransit || !view.isTransit || peer.reporter == nil {
+		n.refreshRouter(peer)
+		return
+	}
+	var replacement []uplink
+	if link, isUp := describeUplink(peer, changed); isUp && changed.isTransit && n.findRouter(changed.id) == changed {
+		replacement = append(replacement, link)
+	}
+	uplinks := view.uplinks
+	start, isFound := searchUplink(uplinks, changed.id)
+	end := start
+	if isFound {
+		end++
+	}
+	if !slices.Equal(uplinks[start:end], replacement) {
+		uplinks = slices.Concat(uplinks[:start], replacement, uplinks[end:])
+	}
+	n.publishView(peer, true, uplinks)
+}
+
+// searchUplink requires the uplinks of a transit router, which are sorted by ID.
+func searchUplink(uplinks []uplink, id ids.Router) (index int, isFound bool) {
+	return slices.BinarySearchFunc(uplinks, id, func(link uplink, id ids.Router) int { return cmp.Compare(link.transit, id) })
+}
+
+func (n *Network) publishView(router *routerState, isAlive bool, uplinks []uplink) {
 	previous, next := router.view.Load(), router.newView()
-	next.isAlive, next.uplinks = isAlive, n.listUplinks(router)
+	next.isAlive, next.uplinks = isAlive, uplinks
 	if previous.isAlive && !isAlive {
 		router.failure.aliveUntil = n.readClock()
 		n.retainTerminators(router)
@@ -158,8 +231,8 @@ func (n *Network) refreshRouter(router *routerState) {
 	if router.isTransit && (hasOtherUplinks || hasOtherLiveness || next.isSlow != previous.isSlow) {
 		n.graph.Store(nil)
 	}
-	if hasOtherLiveness || next.address != previous.address {
-		n.presenceVersion.Add(1)
+	if isAlive != previous.isAlive || next.address != previous.address {
+		n.indexRouter(router)
 	}
 	if hasOtherLiveness {
 		n.propagateLiveness(router, previous, next)
@@ -167,6 +240,10 @@ func (n *Network) refreshRouter(router *routerState) {
 }
 
 func (r *routerView) lacksUplink(link uplink) bool {
+	if r.isTransit {
+		_, isFound := searchUplink(r.uplinks, link.transit)
+		return !isFound
+	}
 	return r.usesLastUplinks || !slices.ContainsFunc(r.uplinks, func(existing uplink) bool { return existing.transit == link.transit })
 }
 
@@ -174,7 +251,11 @@ func (r *routerView) lacksUplink(link uplink) bool {
 // neighbors, and reports whether it has any.
 func (n *Network) inferIncarnation(router *routerState) bool {
 	var reported ids.Incarnation
-	for _, neighbor := range n.listPossiblePeers(router) {
+	for _, id := range n.linkReporters[router.id] {
+		neighbor := n.findRouter(id)
+		if !mayLink(router, neighbor) {
+			continue
+		}
 		report, isUp := neighbor.readLink(router)
 		if isUp && report.peerIncarnation == router.incarnation {
 			return true
@@ -190,10 +271,23 @@ func (n *Network) inferIncarnation(router *routerState) bool {
 	return reported != 0
 }
 
+func describeUplink(router, transit *routerState) (link uplink, isUp bool) {
+	roundTripUs, isUp := evaluateLink(router, transit)
+	return uplink{transit.id, roundTripUs, router.links[transit.id].isSlow || transit.links[router.id].isSlow}, isUp
+}
+
+// listTransitPeers returns, by ID, at least the transit routers that have a link with router by either's report.
+func (n *Network) listTransitPeers(router *routerState) []*routerState {
+	if len(router.links)+len(n.linkReporters[router.id]) > len(n.transitRouters) {
+		return n.transitRouters
+	}
+	return slices.DeleteFunc(n.listNeighbors(router), func(peer *routerState) bool { return !peer.isTransit })
+}
+
 func (n *Network) listUplinks(router *routerState) (uplinks []uplink) {
-	for _, peer := range n.transitRouters {
-		if roundTripUs, up := evaluateLink(router, peer); up {
-			uplinks = append(uplinks, uplink{peer.id, roundTripUs, router.links[peer.id].isSlow || peer.links[router.id].isSlow})
+	for _, peer := range n.listTransitPeers(router) {
+		if link, isUp := describeUplink(router, peer); isUp {
+			uplinks = append(uplinks, link)
 		}
 	}
 	if router.isTransit || len(uplinks) <= maxUplinkCount {

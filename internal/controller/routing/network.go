@@ -5,9 +5,7 @@
 package routing
 
 import (
-	"cmp"
-	"maps"
-	"slices"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"unique"
@@ -15,9 +13,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/controller/directory"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -72,7 +70,9 @@ type routerState struct {
 	// hasOwnNewLinks is Changes.has_new_links for this router alone, until TakeOwnNewLinks.
 	hasOwnNewLinks atomic.Bool
 
-	address     string
+	address string
+	// source is the address of the last control connection, if it is known.
+	source      netip.Addr
 	version     string
 	lacksFeed   bool
 	incarnation ids.Incarnation
@@ -99,22 +99,28 @@ type Network struct {
 	credentials *pki.Credentials
 	readClock   func() clock.Instant
 
-	// mutex is a leaf. The atomic fields are read without it.
+	// directory is safe for concurrent use.
+	directory directory.Index
+
+	// planMutex precedes mutex, and is held while plan is replaced.
+	planMutex sync.Mutex
+	plan      atomic.Pointer[Plan]
+
+	// mutex precedes only that of directory. The atomic fields are read without it.
 	mutex sync.Mutex
-	// routers is replaced and never modified. sortedRouters and transitRouters list its values by ID.
-	routers                       atomic.Pointer[map[ids.Router]*routerState]
-	sortedRouters, transitRouters []*routerState
-	// routerVersion is the store version of routers.
-	routerVersion uint64
-	// graph is nil from a change of the core until the next readGraph.
-	graph atomic.Pointer[graph]
+	// routers is replaced and never modified.
+	routers        atomic.Pointer[persistent.Vector[*routerState]]
+	transitRouters routerSet
+	// timedRouters holds the routers with a failure.linkLostAt or a failure.retainedUntil.
+	timedRouters  routerSet
+	linkReporters linkReporters
+	// graph is nil from a change of the core until the next readGraph. Its function builds the graph once.
+	graph atomic.Pointer[func() *graph]
 	// slowRouters holds the routers that are slow, or have a slow uplink. slowLinks is Status.slow_links as of the last CollectChanges.
 	slowRouters map[ids.Router]*routerState
 	slowLinks   atomic.Pointer[[]uint64]
 	// services maps an ids.Service to its *serviceState.
 	services sync.Map
-	// presenceVersion counts the changes to any router's address or liveness.
-	presenceVersion atomic.Uint64
 	// watchedServices holds the services that have changed, or have no listener.
 	watchedServices map[ids.Service]*serviceState
 	// revokedHosts was last checked in a state with recheckedViewVersion.
@@ -140,87 +146,21 @@ func NewNetwork(credentials *pki.Credentials, readClock func() clock.Instant) *N
 	network := &Network{
 		credentials: credentials, readClock: readClock, watchedServices: map[ids.Service]*serviceState{}, revokedHosts: map[revokedHost]struct{}{},
 		notices: &wirev1.Changes{}, lostLinks: map[linkKey]struct{}{}, announcer: newAnnouncer(), changedEgresses: map[*routerState]struct{}{},
-		slowRouters: map[ids.Router]*routerState{},
+		slowRouters: map[ids.Router]*routerState{}, linkReporters: linkReporters{},
 	}
-	network.routers.Store(&map[ids.Router]*routerState{})
+	network.routers.Store(new(persistent.Vector[*routerState]))
+	network.plan.Store(new(Plan))
 	return network
 }
 
-// PresenceVersion changes with the address or the liveness of any router.
-func (n *Network) PresenceVersion() uint64 { return n.presenceVersion.Load() }
-
 // findRouter returns nil for an unknown router, as does readRouter.
-func (n *Network) findRouter(id ids.Router) *routerState { return (*n.routers.Load())[id] }
+func (n *Network) findRouter(id ids.Router) *routerState { return n.routers.Load().Get(uint32(id)) }
 
 func (n *Network) readRouter(id ids.Router) *routerView {
 	if router := n.findRouter(id); router != nil {
 		return router.view.Load()
 	}
 	return nil
-}
-
-// SetRouters adopts the routers of the current snapshot, if they have changed.
-func (n *Network) SetRouters(configuration *store.Store) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	// Reading the snapshot under mutex keeps an older one from replacing a newer one.
-	snapshot := configuration.Current()
-	version := snapshot.Version(apiv1.Kind_KIND_ROUTER)
-	if version == n.routerVersion {
-		return
-	}
-	n.routerVersion = version
-	for _, router := range n.sortedRouters {
-		if snapshot.Router(router.id) == nil {
-			n.removeTerminators(router, func(*terminator) bool { return true })
-			n.noteLoss(router, 0)
-			router.reporter = nil
-		}
-	}
-	routers := map[ids.Router]*routerState{}
-	for committed := range snapshot.Routers() {
-		routers[ids.Router(committed.Id)] = n.configureRouter(committed)
-	}
-	n.routers.Store(&routers)
-	// Updates depend on each other, so a fixed order makes the same reports cause the same notices.
-	n.sortedRouters = slices.SortedFunc(maps.Values(routers), func(a, b *routerState) int { return cmp.Compare(a.id, b.id) })
-	n.transitRouters = slices.DeleteFunc(slices.Clone(n.sortedRouters), func(router *routerState) bool { return !router.isTransit })
-	var transits []*apiv1.Router
-	for _, router := range n.transitRouters {
-		if len(router.committed.PublicKey) > 0 {
-			transits = append(transits, router.committed)
-		}
-	}
-	for _, router := range n.sortedRouters {
-		router.plannedUplinks = listPlannedUplinks(router.committed, transits)
-		n.refreshRouter(router)
-	}
-	n.presenceVersion.Add(1)
-	n.graph.Store(nil)
-}
-
-func (n *Network) configureRouter(committed *apiv1.Router) *routerState {
-	config := routerConfig{id: ids.Router(committed.Id), region: unique.Make(committed.Region), isTransit: committed.Transit, isDraining: committed.GetDraining()}
-	router := n.findRouter(config.id)
-	if router != nil && router.committed == committed {
-		return router
-	}
-	config.nameHash, config.regionHash = protocol.HashName(committed.Name), protocol.HashName(committed.Region)
-	config.readPassKey = sync.OnceValues(func() (*token.PassKey, error) {
-		return token.DerivePassKey(n.credentials.ExchangeKey(), committed.ExchangeKey, n.credentials.ClusterID)
-	})
-	if router == nil {
-		router = &routerState{routerConfig: config, terminators: map[terminatorKey]*terminator{}}
-		router.view.Store(router.newView())
-	}
-	wasUsable, isUsable := router.isTransit && !router.isDraining, config.isTransit && !config.isDraining
-	if wasUsable && !isUsable {
-		n.notices.AvoidedRouters = append(n.notices.AvoidedRouters, committed.Id)
-	}
-	n.notices.HasNewLinks = n.notices.HasNewLinks || isUsable && !wasUsable
-	n.invalidateServices(router)
-	router.routerConfig, router.committed = config, committed
-	return router
 }
 
 // Reporter applies the reports of one control connection. A later Connect of
@@ -232,7 +172,7 @@ type Reporter struct {
 	readLastHeard func() clock.Instant
 }
 
-// Connect records a router's Hello. It returns nil if SetRouters has not seen
+// Connect records a router's Hello. It returns nil if UpdatePlan has not seen
 // the router. addressChanged reports a new address of a transit router.
 func (n *Network) Connect(id ids.Router, hello *wirev1.Hello, readLastHeard func() clock.Instant) (reporter *Reporter, addressChanged bool) {
 	n.mutex.Lock()
@@ -291,4 +231,23 @@ func (r *Reporter) ReportDuplicate(address string) {
 		r.router.duplicateAddress = address
 		r.router.duplicateUntil = r.network.readClock().Add(DuplicateRetention)
 	})
+}
+
+// ReportSource records the address from which the router has connected.
+func (r *Reporter) ReportSource(source netip.Addr) {
+	r.update(func() {
+		r.router.source = source
+		r.network.indexRouter(r.router)
+	})
+}
+
+// Directory returns the index of the enrolled routers, which the network keeps current.
+func (n *Network) Directory() *directory.Index { return &n.directory }
+
+func (n *Network) indexRouter(router *routerState) {
+	if isEnrolled(router.committed) {
+		n.directory.Put(directory.Router{Committed: router.committed, Address: router.address, Source: router.source, IsAlive: router.view.Load().isAlive})
+	} else {
+		n.directory.Delete(router.id)
+	}
 }

@@ -19,10 +19,10 @@ func TestUplinksSurviveLossOfRegionAndOneMoreRouter(t *testing.T) {
 		}
 		linkCounts := map[uint32]int{}
 		for id := uint32(1000); id < 3000; id++ {
-			uplinks, regionalCounts := selectUplinks(newRouter(id, "a", false), transits), map[string]int{}
+			uplinks, regionalCounts := selectUplinks(newRouter(id, "a", false), nil, groupByRegion(transits)), map[string]int{}
 			for _, uplink := range uplinks {
-				regionalCounts[uplink.Region]++
-				linkCounts[uplink.Id]++
+				regionalCounts[transits[uplink-1].Region]++
+				linkCounts[uplink]++
 			}
 			survivorCount := len(uplinks) - slices.Max(slices.Collect(maps.Values(regionalCounts)))
 			if survivorCount < 2 || len(uplinks) > 6 || regionalCounts["a"] != min(2, transitCounts[0]) {
@@ -40,7 +40,7 @@ func newRegionalNetwork(t *testing.T) (n *testNetwork, regions []string) {
 	regions = slices.Repeat([]string{"east", "central", "west"}, 8)
 	positionsUs := map[string]int{"east": 0, "central": 30_000, "west": 70_000}
 	n = newTestNetwork(t, 12, regions...)
-	plan := NewPlan(n.store.Current())
+	plan := n.UpdatePlan(n.store.Current())
 	for index, region := range regions {
 		for _, peer := range n.BuildRouterConfig(plan, ids.Router(index+1)).Peers {
 			distanceUs := positionsUs[region] - positionsUs[regions[peer.Id-1]]

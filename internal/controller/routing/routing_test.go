@@ -26,7 +26,7 @@ const testService, testIncarnation = 1, 7
 // testNetwork numbers its transit routers first. Host N has identity ID N.
 type testNetwork struct {
 	*Network
-	t         *testing.T
+	t         testing.TB
 	store     *store.Store
 	reporters map[uint32]*Reporter
 	now       clock.Instant
@@ -40,7 +40,7 @@ func newRouter(id uint32, region string, transit bool) *apiv1.Router {
 	return &apiv1.Router{Id: id, Name: fmt.Sprint("r", id), Region: region, Transit: transit, PublicKey: newKey(id), ExchangeKey: newKey(id)}
 }
 
-func newTestNetwork(t *testing.T, transitCount uint32, regions ...string) *testNetwork {
+func newTestNetwork(t testing.TB, transitCount uint32, regions ...string) *testNetwork {
 	n := &testNetwork{t: t, now: 1, lastHeard: map[uint32]clock.Instant{}, store: store.New(), reporters: map[uint32]*Reporter{}}
 	n.Network = NewNetwork(&pki.Credentials{ID: 1, Key: pki.GenerateKey()}, func() clock.Instant { return n.now })
 	all := &apiv1.Selector{All: true}
@@ -75,13 +75,18 @@ func (n *testNetwork) check(err error) {
 }
 
 func (n *testNetwork) put(objects ...proto.Message) {
-	command, err := store.EncodeCommand(store.Put(objects...))
+	n.check(n.commit(store.Put(objects...)))
+	n.UpdatePlan(n.store.Current())
+}
+
+// commit does not update the plan.
+func (n *testNetwork) commit(transaction *apiv1.Transaction) error {
+	command, err := store.EncodeCommand(transaction)
 	n.check(err)
 	index := n.store.Current().Index() + 1
 	_, err = n.store.Apply(index, time.Time{}, command)
-	n.check(err)
 	n.store.Publish(index)
-	n.SetRouters(n.store)
+	return err
 }
 
 func (n *testNetwork) reportLink(from uint32, link *wirev1.LinkState) {
@@ -157,12 +162,12 @@ func TestPlan(t *testing.T) {
 		}
 		return dialed
 	}
-	before := NewPlan(n.store.Current())
+	before := n.UpdatePlan(n.store.Current())
 	if mesh, west, listed := listDialed(before, 1), listDialed(before, 9), listDialed(before, 10); len(mesh) != transitCount-1 || len(west) != 3 || west[0] != 8 || !slices.Equal(listed, []uint32{8}) {
 		t.Errorf("mesh = %v, uplinks in a region with one transit router = %v, explicit uplinks = %v", mesh, west, listed)
 	}
 	n.put(newRouter(1, "north", true))
-	after := NewPlan(n.store.Current())
+	after := n.UpdatePlan(n.store.Current())
 	for id := ids.Router(11); int(id) <= len(regions); id++ {
 		previous, current := listDialed(before, id), listDialed(after, id)
 		kept := slices.DeleteFunc(slices.Clone(previous), func(transit uint32) bool { return transit == 1 })

@@ -2,7 +2,6 @@ package routing
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -75,11 +74,9 @@ type HostLocation struct {
 
 // ListRouters is sorted by ID.
 func (n *Network) ListRouters() []RouterStatus {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	statuses := make([]RouterStatus, 0, len(n.sortedRouters))
-	transitCounts := n.countTransitCircuits()
-	for _, router := range n.sortedRouters {
+	routers := slices.Collect(n.routers.Load().All())
+	statuses, transitCounts, now := make([]RouterStatus, 0, len(routers)), n.countTransitCircuits(routers), n.readClock()
+	n.visitRouters(routers, func(router *routerState) {
 		status := RouterStatus{
 			ID: router.id, Connected: router.reporter != nil, Alive: router.view.Load().isAlive,
 			Address: router.address, Version: router.version, LacksFeed: router.lacksFeed, Incarnation: router.incarnation,
@@ -90,66 +87,85 @@ func (n *Network) ListRouters() []RouterStatus {
 			status.IngressCircuitCount = load.GetIngressCircuitCount()
 		}
 		if status.Connected {
-			status.Silence = n.readClock().Sub(router.reporter.readLastHeard())
+			status.Silence = max(0, now.Sub(router.reporter.readLastHeard()))
 			status.CPUPercent, status.QueueDelayMs = load.GetCpuPercent(), load.GetQueueDelayMs()
 			status.Avoidances = load.GetAvoidances()[:min(len(load.GetAvoidances()), score.MaxAvoidanceCount)]
 		}
-		if n.readClock() < router.duplicateUntil {
+		if now < router.duplicateUntil {
 			status.DuplicateAddress = router.duplicateAddress
 		}
 		statuses = append(statuses, status)
-	}
+	})
 	return statuses
 }
 
+// visitRouters holds the mutex for one router at a time, so that reports and tickets do not wait for a whole list.
+func (n *Network) visitRouters(routers []*routerState, visit func(*routerState)) {
+	for _, router := range routers {
+		n.mutex.Lock()
+		visit(router)
+		n.mutex.Unlock()
+	}
+}
+
 // countTransitCircuits sums what the connected ingresses report, because a transit router keeps nothing for a circuit.
-func (n *Network) countTransitCircuits() map[ids.Router]uint32 {
+func (n *Network) countTransitCircuits(routers []*routerState) map[ids.Router]uint32 {
 	counts := map[ids.Router]uint32{}
-	for _, router := range n.sortedRouters {
+	n.visitRouters(routers, func(router *routerState) {
 		if usages := router.load.Load().GetTransitUsages(); router.reporter != nil {
 			for _, usage := range usages[:min(len(usages), len(n.transitRouters))] {
 				counts[ids.Router(usage.RouterId)] += usage.CircuitCount
 			}
 		}
-	}
+	})
 	return counts
 }
 
 // ListLinks is sorted by From, then To.
-func (n *Network) ListLinks(plan *Plan) []LinkStatus {
-	links := map[linkKey]LinkStatus{}
-	for id, config := range plan.configs {
-		for _, peer := range config.Peers {
-			if peerID := ids.Router(peer.Id); peer.Dial {
-				links[newLinkKey(id, peerID)] = LinkStatus{From: id, To: peerID}
+func (n *Network) ListLinks(plan *Plan) (links []LinkStatus) {
+	listPlannedPeers := func(id ids.Router) []uint32 {
+		if committed := plan.topology.Routers.Get(uint32(id)); isEnrolled(committed) {
+			return plan.listDialedPeers(committed)
+		}
+		return nil
+	}
+	var unplanned []LinkStatus
+	n.visitRouters(slices.Collect(n.routers.Load().All()), func(router *routerState) {
+		first := len(links)
+		for _, peerID := range slices.Sorted(slices.Values(listPlannedPeers(router.id))) {
+			links = append(links, LinkStatus{From: router.id, To: ids.Router(peerID)})
+		}
+		for _, peer := range n.listTransitPeers(router) {
+			if router.isTransit && peer.id < router.id {
+				continue
+			}
+			roundTripUs, isUp := evaluateLink(router, peer)
+			link := LinkStatus{From: router.id, To: peer.id, Up: isUp, RoundTrip: time.Duration(roundTripUs) * time.Microsecond}
+			if index, isPlanned := slices.BinarySearchFunc(links[first:], link, compareLinks); isPlanned {
+				links[first+index] = link
+			} else if isUp {
+				link.From, link.To = min(link.From, link.To), max(link.From, link.To)
+				unplanned = append(unplanned, link)
 			}
 		}
+	})
+	if links = append(links, unplanned...); len(unplanned) > 0 {
+		slices.SortFunc(links, compareLinks)
 	}
-	n.mutex.Lock()
-	for _, router := range n.sortedRouters {
-		for _, peer := range n.transitRouters {
-			if roundTripUs, up := evaluateLink(router, peer); up {
-				key := newLinkKey(router.id, peer.id)
-				link := cmp.Or(links[key], LinkStatus{From: key.first, To: key.second})
-				link.Up, link.RoundTrip = true, time.Duration(roundTripUs)*time.Microsecond
-				links[key] = link
-			}
-		}
-	}
-	n.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(links), func(a, b LinkStatus) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+	return links
+}
+
+func compareLinks(a, b LinkStatus) int {
+	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 }
 
 // ListTerminators describes the terminators in no particular order. It omits those of a closed listener.
 func (n *Network) ListTerminators(state *decision.State) (statuses []TerminatorStatus) {
-	for _, router := range *n.routers.Load() {
-		// The mutex is held for one router at a time, so that tickets do not wait for the whole list.
-		n.mutex.Lock()
+	n.visitRouters(slices.Collect(n.routers.Load().All()), func(router *routerState) {
 		for _, announced := range router.terminators {
 			statuses = announced.appendStatus(statuses, state)
 		}
-		n.mutex.Unlock()
-	}
+	})
 	return statuses
 }
 
@@ -175,7 +191,7 @@ func (t *terminator) appendStatus(statuses []TerminatorStatus, state *decision.S
 
 // ListHostedServices returns the service of each terminator that a router has announced.
 func (n *Network) ListHostedServices(id ids.Router) (services []ids.Service) {
-	router := (*n.routers.Load())[id]
+	router := n.findRouter(id)
 	if router == nil {
 		return nil
 	}

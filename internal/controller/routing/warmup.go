@@ -2,7 +2,6 @@ package routing
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -25,12 +24,18 @@ func (n *Network) advanceWarmUp(state *decision.State, now clock.Instant) {
 		return
 	}
 	n.readyAt = cmp.Or(n.readyAt, now)
-	isComplete := !slices.ContainsFunc(n.sortedRouters, func(router *routerState) bool {
-		return len(router.committed.PublicKey) > 0 && router.presenceReporter.Load() == nil
-	})
 	isQuiet := now.Sub(max(n.readyAt, n.arrivedAt)) > warmUpQuietTime
-	if isComplete || isQuiet || now.Sub(n.readyAt) > maxWarmUpDuration {
+	if isQuiet || n.hasEveryRouterReported() || now.Sub(n.readyAt) > maxWarmUpDuration {
 		n.loadRevokedHosts(state)
 		n.isWarm.Store(true)
 	}
+}
+
+func (n *Network) hasEveryRouterReported() bool {
+	for router := range n.routers.Load().All() {
+		if isEnrolled(router.committed) && router.presenceReporter.Load() == nil {
+			return false
+		}
+	}
+	return true
 }

@@ -79,7 +79,8 @@ func (e *edit) prepareAndDelete() error {
 func (e *edit) preparePuts() error {
 	for _, object := range e.transaction.Puts {
 		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object), e.checkAddressableSupported(object),
-			e.checkRouterKeySupported(object.GetEnrollmentKey()), e.preparePlacement(object.GetClusterSettings()), e.checkResumeTimeoutSupported(object.GetService()))
+			e.checkRouterKeySupported(object.GetEnrollmentKey()), e.preparePlacement(object.GetClusterSettings()), e.checkResumeTimeoutSupported(object.GetService()),
+			e.prepareRegionNeighbors(object.GetClusterSettings()))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
 			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity), e.checkStaffOrigin(object))

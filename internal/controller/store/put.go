@@ -221,6 +221,7 @@ func (e *edit) mergeSettings(settings *apiv1.ClusterSettings) error {
 	settings.VoterPlacement = cmp.Or(settings.VoterPlacement, stored.GetVoterPlacement())
 	settings.RevokedIssuers = stored.GetRevokedIssuers()
 	settings.RenewBeforeMs = cmp.Or(settings.RenewBeforeMs, stored.GetRenewBeforeMs())
+	settings.RegionNeighbors = keepIfEmpty(settings.RegionNeighbors, stored.GetRegionNeighbors())
 	settings.Roots = keepIfEmpty(settings.Roots, stored.GetRoots())
 	if stored.GetClusterId() != "" && settings.ClusterId != stored.ClusterId {
 		return newInvalid("cluster_id=%q cannot change", stored.ClusterId)

@@ -39,3 +39,16 @@ func (x RouterIndex) ListUsableRouters(identity ids.Identity) (routers []ids.Rou
 func (s *Snapshot) HasRouterPolicy(router ids.Router) bool {
 	return len(s.rules.FindRules(apiv1.Action_ACTION_USE_ROUTER, policy.TargetSide, s.findEntity(apiv1.Kind_KIND_ROUTER, uint32(router)))) > 0
 }
+
+// ListRouterSelectors returns the router selectors of the use_router policies that select identity, and the routers that they name.
+func (s *Snapshot) ListRouterSelectors(identity ids.Identity) (selectors []*apiv1.Selector, named []ids.Router) {
+	for _, rule := range s.rules.FindRules(apiv1.Action_ACTION_USE_ROUTER, policy.IdentitySide, s.findEntity(apiv1.Kind_KIND_IDENTITY, uint32(identity))) {
+		if selector := s.policies.rows.Get(rule).GetRouters(); selector != nil {
+			selectors = append(selectors, selector)
+			for _, name := range selector.Names {
+				named = append(named, ids.Router(s.routers.findID(name)))
+			}
+		}
+	}
+	return selectors, named
+}

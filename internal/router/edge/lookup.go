@@ -14,6 +14,7 @@ import (
 func (d *Device) relayLookup(now clock.Instant, requestID uint64, request *wirev1.LookupRequest) {
 	request.Device, request.TokenHash = d.identity, nil
 	if request.Directory {
+		request.SourceAddress = d.sourceAddress
 		d.relayDirectoryLookup(now, requestID, request, new(controllers.Opinions), nil)
 	} else {
 		d.relayViewLookup(now, requestID, request)

@@ -1974,8 +1974,10 @@ type ClusterSettings struct {
 	RenewBeforeMs int64 `protobuf:"varint,8,opt,name=renew_before_ms,json=renewBeforeMs,proto3" json:"renew_before_ms,omitempty"`
 	// Unspecified keeps the stored value, which is PLACEMENT_ALL at first.
 	VoterPlacement Placement `protobuf:"varint,9,opt,name=voter_placement,json=voterPlacement,proto3,enum=holdfast.v1.Placement" json:"voter_placement,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leader writes it from measured round trips, sorted by region. Empty keeps the stored value.
+	RegionNeighbors []*RegionNeighbors `protobuf:"bytes,105,rep,name=region_neighbors,json=regionNeighbors,proto3" json:"region_neighbors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -2071,6 +2073,67 @@ func (x *ClusterSettings) GetVoterPlacement() Placement {
 	return Placement_PLACEMENT_UNSPECIFIED
 }
 
+func (x *ClusterSettings) GetRegionNeighbors() []*RegionNeighbors {
+	if x != nil {
+		return x.RegionNeighbors
+	}
+	return nil
+}
+
+// RegionNeighbors says where the edge routers of a region have their uplinks, beside the region itself.
+type RegionNeighbors struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// Other regions with transit routers, the nearest first.
+	Neighbors     []string `protobuf:"bytes,2,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionNeighbors) Reset() {
+	*x = RegionNeighbors{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionNeighbors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionNeighbors) ProtoMessage() {}
+
+func (x *RegionNeighbors) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionNeighbors.ProtoReflect.Descriptor instead.
+func (*RegionNeighbors) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RegionNeighbors) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RegionNeighbors) GetNeighbors() []string {
+	if x != nil {
+		return x.Neighbors
+	}
+	return nil
+}
+
 // EnrollmentToken sets the key of one existing identity or router, once. A newer
 // token for the same target replaces it.
 type EnrollmentToken struct {
@@ -2097,7 +2160,7 @@ type EnrollmentToken struct {
 
 func (x *EnrollmentToken) Reset() {
 	*x = EnrollmentToken{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[16]
+	mi := &file_holdfast_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2172,7 @@ func (x *EnrollmentToken) String() string {
 func (*EnrollmentToken) ProtoMessage() {}
 
 func (x *EnrollmentToken) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[16]
+	mi := &file_holdfast_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2185,7 @@ func (x *EnrollmentToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentToken.ProtoReflect.Descriptor instead.
 func (*EnrollmentToken) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EnrollmentToken) GetId() uint32 {
@@ -2223,7 +2286,7 @@ type EnrollmentKey struct {
 
 func (x *EnrollmentKey) Reset() {
 	*x = EnrollmentKey{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[17]
+	mi := &file_holdfast_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2298,7 @@ func (x *EnrollmentKey) String() string {
 func (*EnrollmentKey) ProtoMessage() {}
 
 func (x *EnrollmentKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[17]
+	mi := &file_holdfast_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2311,7 @@ func (x *EnrollmentKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentKey.ProtoReflect.Descriptor instead.
 func (*EnrollmentKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EnrollmentKey) GetId() uint32 {
@@ -2357,7 +2420,7 @@ type OidcProvider struct {
 
 func (x *OidcProvider) Reset() {
 	*x = OidcProvider{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[18]
+	mi := &file_holdfast_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2432,7 @@ func (x *OidcProvider) String() string {
 func (*OidcProvider) ProtoMessage() {}
 
 func (x *OidcProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[18]
+	mi := &file_holdfast_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2445,7 @@ func (x *OidcProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OidcProvider.ProtoReflect.Descriptor instead.
 func (*OidcProvider) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OidcProvider) GetId() uint32 {
@@ -2475,7 +2538,7 @@ type ClaimMapping struct {
 
 func (x *ClaimMapping) Reset() {
 	*x = ClaimMapping{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[19]
+	mi := &file_holdfast_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2550,7 @@ func (x *ClaimMapping) String() string {
 func (*ClaimMapping) ProtoMessage() {}
 
 func (x *ClaimMapping) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[19]
+	mi := &file_holdfast_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2563,7 @@ func (x *ClaimMapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimMapping.ProtoReflect.Descriptor instead.
 func (*ClaimMapping) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClaimMapping) GetClaim() string {
@@ -2550,7 +2613,7 @@ type Assertion struct {
 
 func (x *Assertion) Reset() {
 	*x = Assertion{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[20]
+	mi := &file_holdfast_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2625,7 @@ func (x *Assertion) String() string {
 func (*Assertion) ProtoMessage() {}
 
 func (x *Assertion) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[20]
+	mi := &file_holdfast_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2638,7 @@ func (x *Assertion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assertion.ProtoReflect.Descriptor instead.
 func (*Assertion) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Assertion) GetName() string {
@@ -2637,7 +2700,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[21]
+	mi := &file_holdfast_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2712,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[21]
+	mi := &file_holdfast_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2725,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reference) GetKind() Kind {
@@ -2721,7 +2784,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[22]
+	mi := &file_holdfast_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2796,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[22]
+	mi := &file_holdfast_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2809,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Transaction) GetPuts() []*Object {
@@ -2873,7 +2936,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[23]
+	mi := &file_holdfast_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2948,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[23]
+	mi := &file_holdfast_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2961,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Update) GetBody() isUpdate_Body {
@@ -3029,7 +3092,7 @@ type SetMappedRole struct {
 
 func (x *SetMappedRole) Reset() {
 	*x = SetMappedRole{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[24]
+	mi := &file_holdfast_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3104,7 @@ func (x *SetMappedRole) String() string {
 func (*SetMappedRole) ProtoMessage() {}
 
 func (x *SetMappedRole) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[24]
+	mi := &file_holdfast_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3117,7 @@ func (x *SetMappedRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMappedRole.ProtoReflect.Descriptor instead.
 func (*SetMappedRole) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetMappedRole) GetIdentityId() uint32 {
@@ -3091,7 +3154,7 @@ type SetProviderKeys struct {
 
 func (x *SetProviderKeys) Reset() {
 	*x = SetProviderKeys{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[25]
+	mi := &file_holdfast_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3166,7 @@ func (x *SetProviderKeys) String() string {
 func (*SetProviderKeys) ProtoMessage() {}
 
 func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[25]
+	mi := &file_holdfast_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3179,7 @@ func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
 func (*SetProviderKeys) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetProviderKeys) GetProvider() string {
@@ -3157,7 +3220,7 @@ type SetFlag struct {
 
 func (x *SetFlag) Reset() {
 	*x = SetFlag{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[26]
+	mi := &file_holdfast_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3232,7 @@ func (x *SetFlag) String() string {
 func (*SetFlag) ProtoMessage() {}
 
 func (x *SetFlag) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[26]
+	mi := &file_holdfast_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3245,7 @@ func (x *SetFlag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFlag.ProtoReflect.Descriptor instead.
 func (*SetFlag) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetFlag) GetName() string {
@@ -3230,7 +3293,7 @@ type SetSigningKeys struct {
 
 func (x *SetSigningKeys) Reset() {
 	*x = SetSigningKeys{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[27]
+	mi := &file_holdfast_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3305,7 @@ func (x *SetSigningKeys) String() string {
 func (*SetSigningKeys) ProtoMessage() {}
 
 func (x *SetSigningKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[27]
+	mi := &file_holdfast_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3318,7 @@ func (x *SetSigningKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSigningKeys.ProtoReflect.Descriptor instead.
 func (*SetSigningKeys) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetSigningKeys) GetController() string {
@@ -3288,7 +3351,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[28]
+	mi := &file_holdfast_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3363,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[28]
+	mi := &file_holdfast_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3376,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Enroll) GetSecretHash() []byte {
@@ -3362,7 +3425,7 @@ type EnrollStaff struct {
 
 func (x *EnrollStaff) Reset() {
 	*x = EnrollStaff{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[29]
+	mi := &file_holdfast_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3437,7 @@ func (x *EnrollStaff) String() string {
 func (*EnrollStaff) ProtoMessage() {}
 
 func (x *EnrollStaff) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[29]
+	mi := &file_holdfast_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3450,7 @@ func (x *EnrollStaff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollStaff.ProtoReflect.Descriptor instead.
 func (*EnrollStaff) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EnrollStaff) GetName() string {
@@ -3458,7 +3521,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[30]
+	mi := &file_holdfast_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3533,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[30]
+	mi := &file_holdfast_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3546,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransactionResult) GetCreatedCount() uint32 {
@@ -3555,7 +3618,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[31]
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3630,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[31]
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3643,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Change) GetKind() Kind {
@@ -3622,7 +3685,7 @@ type WriteOrigin struct {
 
 func (x *WriteOrigin) Reset() {
 	*x = WriteOrigin{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3697,7 @@ func (x *WriteOrigin) String() string {
 func (*WriteOrigin) ProtoMessage() {}
 
 func (x *WriteOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3710,7 @@ func (x *WriteOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOrigin.ProtoReflect.Descriptor instead.
 func (*WriteOrigin) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WriteOrigin) GetActor() string {
@@ -3683,7 +3746,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	mi := &file_holdfast_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3758,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	mi := &file_holdfast_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3771,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SnapshotHeader) GetIndex() uint64 {
@@ -3773,7 +3836,7 @@ type IdentityDeletion struct {
 
 func (x *IdentityDeletion) Reset() {
 	*x = IdentityDeletion{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[34]
+	mi := &file_holdfast_v1_config_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3848,7 @@ func (x *IdentityDeletion) String() string {
 func (*IdentityDeletion) ProtoMessage() {}
 
 func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[34]
+	mi := &file_holdfast_v1_config_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3861,7 @@ func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityDeletion.ProtoReflect.Descriptor instead.
 func (*IdentityDeletion) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *IdentityDeletion) GetId() uint32 {
@@ -3836,7 +3899,7 @@ type AuthorityHistory struct {
 
 func (x *AuthorityHistory) Reset() {
 	*x = AuthorityHistory{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[35]
+	mi := &file_holdfast_v1_config_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +3911,7 @@ func (x *AuthorityHistory) String() string {
 func (*AuthorityHistory) ProtoMessage() {}
 
 func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[35]
+	mi := &file_holdfast_v1_config_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +3924,7 @@ func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityHistory.ProtoReflect.Descriptor instead.
 func (*AuthorityHistory) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AuthorityHistory) GetRetainedBlocks() []*RetainedBlock {
@@ -3898,7 +3961,7 @@ type RetainedBlock struct {
 
 func (x *RetainedBlock) Reset() {
 	*x = RetainedBlock{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[36]
+	mi := &file_holdfast_v1_config_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +3973,7 @@ func (x *RetainedBlock) String() string {
 func (*RetainedBlock) ProtoMessage() {}
 
 func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[36]
+	mi := &file_holdfast_v1_config_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +3986,7 @@ func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedBlock.ProtoReflect.Descriptor instead.
 func (*RetainedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{36}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RetainedBlock) GetIssuer() string {
@@ -4126,7 +4189,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"SigningKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xcc\x02\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x95\x03\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -4137,7 +4200,11 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12'\n" +
 	"\x0frevoked_issuers\x18\a \x03(\fR\x0erevokedIssuers\x12&\n" +
 	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\x12?\n" +
-	"\x0fvoter_placement\x18\t \x01(\x0e2\x16.holdfast.v1.PlacementR\x0evoterPlacement\"\xcc\x02\n" +
+	"\x0fvoter_placement\x18\t \x01(\x0e2\x16.holdfast.v1.PlacementR\x0evoterPlacement\x12G\n" +
+	"\x10region_neighbors\x18i \x03(\v2\x1c.holdfast.v1.RegionNeighborsR\x0fregionNeighbors\"G\n" +
+	"\x0fRegionNeighbors\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
+	"\tneighbors\x18\x02 \x03(\tR\tneighbors\"\xcc\x02\n" +
 	"\x0fEnrollmentToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -4364,7 +4431,7 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
 	(Role)(0),                 // 1: holdfast.v1.Role
@@ -4387,27 +4454,28 @@ var file_holdfast_v1_config_proto_goTypes = []any{
 	(*Controller)(nil),        // 18: holdfast.v1.Controller
 	(*SigningKey)(nil),        // 19: holdfast.v1.SigningKey
 	(*ClusterSettings)(nil),   // 20: holdfast.v1.ClusterSettings
-	(*EnrollmentToken)(nil),   // 21: holdfast.v1.EnrollmentToken
-	(*EnrollmentKey)(nil),     // 22: holdfast.v1.EnrollmentKey
-	(*OidcProvider)(nil),      // 23: holdfast.v1.OidcProvider
-	(*ClaimMapping)(nil),      // 24: holdfast.v1.ClaimMapping
-	(*Assertion)(nil),         // 25: holdfast.v1.Assertion
-	(*Reference)(nil),         // 26: holdfast.v1.Reference
-	(*Transaction)(nil),       // 27: holdfast.v1.Transaction
-	(*Update)(nil),            // 28: holdfast.v1.Update
-	(*SetMappedRole)(nil),     // 29: holdfast.v1.SetMappedRole
-	(*SetProviderKeys)(nil),   // 30: holdfast.v1.SetProviderKeys
-	(*SetFlag)(nil),           // 31: holdfast.v1.SetFlag
-	(*SetSigningKeys)(nil),    // 32: holdfast.v1.SetSigningKeys
-	(*Enroll)(nil),            // 33: holdfast.v1.Enroll
-	(*EnrollStaff)(nil),       // 34: holdfast.v1.EnrollStaff
-	(*TransactionResult)(nil), // 35: holdfast.v1.TransactionResult
-	(*Change)(nil),            // 36: holdfast.v1.Change
-	(*WriteOrigin)(nil),       // 37: holdfast.v1.WriteOrigin
-	(*SnapshotHeader)(nil),    // 38: holdfast.v1.SnapshotHeader
-	(*IdentityDeletion)(nil),  // 39: holdfast.v1.IdentityDeletion
-	(*AuthorityHistory)(nil),  // 40: holdfast.v1.AuthorityHistory
-	(*RetainedBlock)(nil),     // 41: holdfast.v1.RetainedBlock
+	(*RegionNeighbors)(nil),   // 21: holdfast.v1.RegionNeighbors
+	(*EnrollmentToken)(nil),   // 22: holdfast.v1.EnrollmentToken
+	(*EnrollmentKey)(nil),     // 23: holdfast.v1.EnrollmentKey
+	(*OidcProvider)(nil),      // 24: holdfast.v1.OidcProvider
+	(*ClaimMapping)(nil),      // 25: holdfast.v1.ClaimMapping
+	(*Assertion)(nil),         // 26: holdfast.v1.Assertion
+	(*Reference)(nil),         // 27: holdfast.v1.Reference
+	(*Transaction)(nil),       // 28: holdfast.v1.Transaction
+	(*Update)(nil),            // 29: holdfast.v1.Update
+	(*SetMappedRole)(nil),     // 30: holdfast.v1.SetMappedRole
+	(*SetProviderKeys)(nil),   // 31: holdfast.v1.SetProviderKeys
+	(*SetFlag)(nil),           // 32: holdfast.v1.SetFlag
+	(*SetSigningKeys)(nil),    // 33: holdfast.v1.SetSigningKeys
+	(*Enroll)(nil),            // 34: holdfast.v1.Enroll
+	(*EnrollStaff)(nil),       // 35: holdfast.v1.EnrollStaff
+	(*TransactionResult)(nil), // 36: holdfast.v1.TransactionResult
+	(*Change)(nil),            // 37: holdfast.v1.Change
+	(*WriteOrigin)(nil),       // 38: holdfast.v1.WriteOrigin
+	(*SnapshotHeader)(nil),    // 39: holdfast.v1.SnapshotHeader
+	(*IdentityDeletion)(nil),  // 40: holdfast.v1.IdentityDeletion
+	(*AuthorityHistory)(nil),  // 41: holdfast.v1.AuthorityHistory
+	(*RetainedBlock)(nil),     // 42: holdfast.v1.RetainedBlock
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
 	6,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
@@ -4419,9 +4487,9 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	17, // 6: holdfast.v1.Object.host_settings:type_name -> holdfast.v1.HostSettings
 	18, // 7: holdfast.v1.Object.controller:type_name -> holdfast.v1.Controller
 	20, // 8: holdfast.v1.Object.cluster_settings:type_name -> holdfast.v1.ClusterSettings
-	21, // 9: holdfast.v1.Object.enrollment_token:type_name -> holdfast.v1.EnrollmentToken
-	22, // 10: holdfast.v1.Object.enrollment_key:type_name -> holdfast.v1.EnrollmentKey
-	23, // 11: holdfast.v1.Object.oidc_provider:type_name -> holdfast.v1.OidcProvider
+	22, // 9: holdfast.v1.Object.enrollment_token:type_name -> holdfast.v1.EnrollmentToken
+	23, // 10: holdfast.v1.Object.enrollment_key:type_name -> holdfast.v1.EnrollmentKey
+	24, // 11: holdfast.v1.Object.oidc_provider:type_name -> holdfast.v1.OidcProvider
 	9,  // 12: holdfast.v1.Identity.staff:type_name -> holdfast.v1.Staff
 	1,  // 13: holdfast.v1.Identity.role:type_name -> holdfast.v1.Role
 	1,  // 14: holdfast.v1.Identity.mapped_role:type_name -> holdfast.v1.Role
@@ -4437,50 +4505,51 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	3,  // 24: holdfast.v1.HostSettings.precedence:type_name -> holdfast.v1.Precedence
 	19, // 25: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
 	4,  // 26: holdfast.v1.ClusterSettings.voter_placement:type_name -> holdfast.v1.Placement
-	0,  // 27: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
-	7,  // 28: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
-	7,  // 29: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
-	24, // 30: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
-	8,  // 31: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
-	1,  // 32: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
-	2,  // 33: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
-	12, // 34: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
-	12, // 35: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
-	12, // 36: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
-	0,  // 37: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
-	5,  // 38: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
-	26, // 39: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
-	28, // 40: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
-	25, // 41: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
-	8,  // 42: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
-	37, // 43: holdfast.v1.Transaction.origin:type_name -> holdfast.v1.WriteOrigin
-	8,  // 44: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
-	31, // 45: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
-	31, // 46: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
-	32, // 47: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
-	33, // 48: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
-	34, // 49: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
-	29, // 50: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
-	30, // 51: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
-	1,  // 52: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
-	10, // 53: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
-	19, // 54: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
-	9,  // 55: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
-	1,  // 56: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
-	10, // 57: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
-	26, // 58: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
-	36, // 59: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
-	0,  // 60: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
-	5,  // 61: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
-	5,  // 62: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	40, // 63: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
-	39, // 64: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
-	41, // 65: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	21, // 27: holdfast.v1.ClusterSettings.region_neighbors:type_name -> holdfast.v1.RegionNeighbors
+	0,  // 28: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
+	7,  // 29: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
+	7,  // 30: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
+	25, // 31: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
+	8,  // 32: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
+	1,  // 33: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
+	2,  // 34: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
+	12, // 35: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
+	12, // 36: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
+	12, // 37: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
+	0,  // 38: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
+	5,  // 39: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
+	27, // 40: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
+	29, // 41: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
+	26, // 42: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
+	8,  // 43: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
+	38, // 44: holdfast.v1.Transaction.origin:type_name -> holdfast.v1.WriteOrigin
+	8,  // 45: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
+	32, // 46: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
+	32, // 47: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
+	33, // 48: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
+	34, // 49: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
+	35, // 50: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
+	30, // 51: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
+	31, // 52: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
+	1,  // 53: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
+	10, // 54: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
+	19, // 55: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
+	9,  // 56: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
+	1,  // 57: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
+	10, // 58: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
+	27, // 59: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
+	37, // 60: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
+	0,  // 61: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
+	5,  // 62: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
+	5,  // 63: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
+	41, // 64: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	40, // 65: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
+	42, // 66: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -4506,7 +4575,7 @@ func file_holdfast_v1_config_proto_init() {
 	file_holdfast_v1_config_proto_msgTypes[9].OneofWrappers = []any{}
 	file_holdfast_v1_config_proto_msgTypes[10].OneofWrappers = []any{}
 	file_holdfast_v1_config_proto_msgTypes[12].OneofWrappers = []any{}
-	file_holdfast_v1_config_proto_msgTypes[23].OneofWrappers = []any{
+	file_holdfast_v1_config_proto_msgTypes[24].OneofWrappers = []any{
 		(*Update_SetBlocked)(nil),
 		(*Update_SetDraining)(nil),
 		(*Update_SetSigningKeys)(nil),
@@ -4521,7 +4590,7 @@ func file_holdfast_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

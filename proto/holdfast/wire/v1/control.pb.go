@@ -4191,7 +4191,9 @@ type LookupRequest struct {
 	// Asks for the directory in place of the view. It needs no token.
 	Directory bool `protobuf:"varint,5,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Routers that the directory should list by name, beside the best ones.
-	Routers       []string `protobuf:"bytes,6,rep,name=routers,proto3" json:"routers,omitempty"`
+	Routers []string `protobuf:"bytes,6,rep,name=routers,proto3" json:"routers,omitempty"`
+	// With directory: the device's address as the ingress sees it. v0.4.1 sends none.
+	SourceAddress string `protobuf:"bytes,105,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4280,6 +4282,13 @@ func (x *LookupRequest) GetRouters() []string {
 		return x.Routers
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
 }
 
 type LookupReply struct {
@@ -6855,7 +6864,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tmin_index\x18P \x01(\x04R\bminIndex\"u\n" +
 	"\tKeysReply\x12,\n" +
 	"\x04time\x18\x01 \x01(\v2\x18.holdfast.wire.v1.SignedR\x04time\x12:\n" +
-	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xa1\x02\n" +
+	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xc8\x02\n" +
 	"\rLookupRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
@@ -6865,7 +6874,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x83\x01 \x01(\fR\ttokenHash\x12\x1c\n" +
 	"\tdirectory\x18\x05 \x01(\bR\tdirectory\x12\x18\n" +
-	"\arouters\x18\x06 \x03(\tR\arouters\"\xcd\x01\n" +
+	"\arouters\x18\x06 \x03(\tR\arouters\x12%\n" +
+	"\x0esource_address\x18i \x01(\tR\rsourceAddress\"\xcd\x01\n" +
 	"\vLookupReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +

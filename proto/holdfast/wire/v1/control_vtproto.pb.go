@@ -1513,6 +1513,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.MinIndex = m.MinIndex
 	r.Position = m.Position.CloneVT()
 	r.Directory = m.Directory
+	r.SourceAddress = m.SourceAddress
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -5115,6 +5116,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SourceAddress != that.SourceAddress {
+		return false
 	}
 	if !this.Position.EqualVT(that.Position) {
 		return false
@@ -10607,6 +10611,15 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if len(m.SourceAddress) > 0 {
+		i -= len(m.SourceAddress)
+		copy(dAtA[i:], m.SourceAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceAddress)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.Routers) > 0 {
 		for iNdEx := len(m.Routers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Routers[iNdEx])
@@ -14713,6 +14726,10 @@ func (m *LookupRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.SourceAddress)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Position != nil {
 		l = m.Position.SizeVT()
@@ -25610,6 +25627,38 @@ func (m *LookupRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routers = append(m.Routers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 105:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
