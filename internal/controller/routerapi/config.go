@@ -56,13 +56,11 @@ func (g *Gateway) PushConfigs() {
 		changed = append(changed, protocol.ConvertIDs[ids.Router](plan.ListDialers(id))...)
 	}
 	slices.Sort(changed)
-	for _, id := range slices.Compact(changed) {
-		if conn := g.findConnection(id); conn != nil {
-			stale = append(stale, conn)
-		}
-	}
-	if isAll {
-		stale = g.listConnections()
+	if isAll || len(changed) > 0 {
+		stale = append(stale, slices.DeleteFunc(g.listConnections(), func(conn *Connection) bool {
+			_, isChanged := slices.BinarySearch(changed, conn.id)
+			return !isAll && !isChanged
+		})...)
 	}
 	for _, conn := range stale {
 		conn.pushConfig()
