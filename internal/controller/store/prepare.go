@@ -25,7 +25,7 @@ func (s *Snapshot) hasPreparedPart(transaction *apiv1.Transaction) bool {
 			return true
 		}
 		if settings := object.GetClusterSettings(); settings != nil {
-			return settings.VoterPlacement != apiv1.Placement_PLACEMENT_UNSPECIFIED
+			return settings.VoterPlacement != apiv1.Placement_PLACEMENT_UNSPECIFIED || len(settings.RegionNeighbors) > 0
 		}
 		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil || object.GetOidcProvider().GetJwks() != "" || hasWeight(object) ||
 			object.GetService().GetAddressable()
