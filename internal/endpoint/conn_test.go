@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"weak"
 
 	"golang.org/x/net/nettest"
 
@@ -111,6 +112,21 @@ func TestCompleteInputSurvivesReset(t *testing.T) {
 	if received, err := io.ReadAll(host); string(received) != "job" || err != nil {
 		t.Errorf("received %q, error = %v", received, err)
 	}
+}
+
+func TestEndedStreamReleasesItsWatcher(t *testing.T) {
+	n := newLiveNetwork(t, false)
+	client, host := n.connectConns(DialOptions{})
+	reader := new([64]byte)
+	released := weak.Make(reader)
+	host.Watch(func(bool) { reader[0]++ })
+	if err := errors.Join(client.Abort(), host.WaitReadable(), host.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if runtime.GC(); released.Value() != nil {
+		t.Error("a closed stream that has ended retains its watcher")
+	}
+	runtime.KeepAlive(host)
 }
 
 func TestFlowKeepsBoundaries(t *testing.T) {

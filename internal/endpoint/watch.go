@@ -49,6 +49,10 @@ func (c *Conn) notifyWatchers() {
 	if w.notify != nil {
 		w.notify(isReset)
 	}
+	if c.isClosed && c.stream.HasEnded() {
+		// A listener retains an ended stream, which must not retain its reader.
+		w.notify = nil
+	}
 }
 
 // TryRead is Read that returns syscall.EAGAIN in place of blocking. buffer must not be empty.
