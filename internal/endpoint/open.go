@@ -33,6 +33,13 @@ type pendingOpen struct {
 	key     secure.StreamKey
 }
 
+// retain makes o independent of the frame's buffer, and returns it.
+func (o *pendingOpen) retain() *pendingOpen {
+	o.segment, o.header.Pass = bytes.Clone(o.segment), nil
+	_ = o.envelope.Parse(o.segment) // The original was well formed.
+	return o
+}
+
 // handleOpen applies a KindOpen.
 func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, segment []byte) {
 	var envelope secure.Envelope
@@ -54,29 +61,31 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	if first != nil && (bytes.Equal(first.segment, segment) || len(segment) > protocol.MaxDuplicatedOpenSize) {
 		return
 	}
-	open := &pendingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)}
-	open.header.Pass = nil
-	_ = open.envelope.Parse(open.segment) // The original was well formed.
-	source := l.sessions.Get(envelope.Stream.Session)
+	open := &pendingOpen{flags: flags, header: *header, segment: segment, envelope: envelope}
+	source, scheduler := l.sessions.Get(envelope.Stream.Session), l.endpoint.scheduler
 	switch {
 	case first != nil:
-		first.alternate = open
-		return
+		first.alternate = open.retain()
 	case source == nil && envelope.Form != secure.FormHello:
 		l.closeCircuit(header, errUnknownStream)
-		return
 	case source == nil:
-	case source.caller == nil || source.seen.Contains(envelope.Stream.Number):
-		// Repeating an answer needs no turn.
+		scheduler.Submit(now, l.addPendingOpen(open, false))
+	// Repeating an answer needs no turn.
+	case source.caller == nil, source.seen.Contains(envelope.Stream.Number), scheduler.TryStart(now, uint64(header.Identity)):
 		l.admitOpen(now, open, source, nil)
-		return
+	default:
+		scheduler.Enqueue(now, l.addPendingOpen(open, true))
 	}
-	l.pendingOpens.Set(header.Circuit(), open)
+}
+
+// addPendingOpen returns the task that starts open.
+func (l *Listener) addPendingOpen(open *pendingOpen, hasSession bool) overload.Task {
+	l.pendingOpens.Set(open.header.Circuit(), open.retain())
 	run := func(now clock.Instant, refusal error) { l.startOpen(now, open, refusal) }
-	task := overload.NewRefusableTask(uint64(header.Identity), len(segment)+protocol.MaxDuplicatedOpenSize, run)
+	task := overload.NewRefusableTask(uint64(open.header.Identity), len(open.segment)+protocol.MaxDuplicatedOpenSize, run)
 	// An open with no session can only be dropped. Its client repeats it, so dropping it sooner would add load.
-	task.IsRefusable = source != nil
-	l.endpoint.scheduler.Submit(now, task)
+	task.IsRefusable = hasSession
+	return task
 }
 
 // startOpen gives open its turn, or sheds it. Without a handshake no refusal can be authenticated.
