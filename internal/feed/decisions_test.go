@@ -32,6 +32,9 @@ func TestLossConcernsOnlyWhatItMayHaveAllowed(t *testing.T) {
 		if f.synchronize(); f.replica.MayHaveLost(dial) != testCase.expected {
 			t.Errorf("%s: may_have_lost=%t, expected %t", name, !testCase.expected, testCase.expected)
 		}
+		if isPassed := f.replica.NewLossFilter(dial.Index)(dial.Client.ID); isPassed == (name == "another identity") {
+			t.Errorf("%s: the filter returns %t for the client, expected %t", name, isPassed, !isPassed)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -12,6 +13,9 @@ const (
 	maxSpanCount    = 64
 	maxLostRowCount = 256
 )
+
+// maxFilteredLosses is the number of changes beyond which a NewLossFilter would cost more than it spares.
+const maxFilteredLosses = 32
 
 // lostRow is a record as it was before a change that removed access.
 type lostRow struct {
@@ -75,6 +79,36 @@ func (r *Replica) MayHaveLost(access *policy.Access) bool {
 		}
 	}
 	return r.changes.hasLoss(uint32(access.Client.ID), access.Index) || r.changes.hasLoss(uint32(access.Host.ID), access.Index)
+}
+
+// NewLossFilter returns a function that is false for an identity only if MayHaveLost is false for its every access from exactly
+// afterIndex. Most losses concern a few identities, and the function then spares a scan the rest of each access. It is valid until r changes.
+func (r *Replica) NewLossFilter(afterIndex uint64) (mayHaveLost func(ids.Identity) bool) {
+	isBroad := afterIndex < max(r.pending.index, r.applied.floor, r.changes.horizon) || slices.ContainsFunc(r.applied.spans, func(span lossSpan) bool {
+		return span.lossIndex > afterIndex && span.mayConcernAny(afterIndex)
+	})
+	losses := r.changes.listLosses(afterIndex)
+	return func(id ids.Identity) bool {
+		return isBroad || len(losses) > maxFilteredLosses || slices.ContainsFunc(losses, func(loss *heldChange) bool { return loss.members.contains(uint32(id)) })
+	}
+}
+
+// mayConcernAny reports whether the span may have removed an access from afterIndex, whichever identity has it.
+func (s *lossSpan) mayConcernAny(afterIndex uint64) bool {
+	return afterIndex > s.afterIndex || s.isUnknown || len(s.rows) > 0
+}
+
+// listLosses returns the changes after afterIndex that may have removed access.
+func (c *identityChanges) listLosses(afterIndex uint64) (losses []*heldChange) {
+	if c.overflow != nil && c.overflow.Index > afterIndex {
+		losses = append(losses, c.overflow)
+	}
+	for index := len(c.queue) - 1; index >= 0 && c.queue[index].Index > afterIndex; index-- {
+		if c.queue[index].IsLoss {
+			losses = append(losses, c.queue[index])
+		}
+	}
+	return losses
 }
 
 // mayNeedRow reports whether lost may have been among the records that allowed access.

@@ -265,6 +265,10 @@ func (m *model) checkAllow(access policy.Access) {
 	if decision.Verdict == feed.Denied && allows(m.states[access.Index], access) && !m.replica.MayHaveLost(&access) {
 		m.fail("access=%+v has decision=%+v, and yet has lost nothing", access, decision)
 	}
+	mayHaveLost := m.replica.NewLossFilter(access.Index)
+	if isFiltered := !mayHaveLost(access.Client.ID) && !mayHaveLost(access.Host.ID); isFiltered && m.replica.MayHaveLost(&access) {
+		m.fail("access=%+v may have lost, and yet the filter passes over its identities", access)
+	}
 	if m.hasGap || index == 0 || min(index, access.Index)/epochLength < max(index, m.answeredIndex)/epochLength {
 		return
 	}

@@ -65,6 +65,9 @@ func (m *Map[Key, Value]) Delete(key Key) {
 // Values returns the values. The result is valid until the next Set or Delete.
 func (m *Map[Key, Value]) Values() []Value { return m.values }
 
+// Keys is Values for the keys, which have the same order.
+func (m *Map[Key, Value]) Keys() []Key { return m.keys }
+
 // Select returns a new slice of the values for which isSelected is true, so that
 // the caller may change the map while it iterates.
 func (m *Map[Key, Value]) Select(isSelected func(Value) bool) []Value {

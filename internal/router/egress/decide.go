@@ -184,7 +184,13 @@ func (e *Egress) enforceLosses(now clock.Instant) {
 			e.reviewHost(now, bound)
 		}
 	}
-	for _, entry := range e.accesses.Values() {
+	// A busy egress has 100,000 accesses. Their keys are contiguous, and reading each access would stall it at every loss.
+	mayConcern := replica.NewLossFilter(e.enforcedIndex)
+	for index, key := range e.accesses.Keys() {
+		if !hasDiverged && !mayConcern(key.identity) {
+			continue
+		}
+		entry := e.accesses.Values()[index]
 		if hasDiverged && entry.refusal.Index == 0 {
 			entry.checkedIndex = 0
 		}
