@@ -210,6 +210,10 @@ func (t *routeTable) failLink(now clock.Instant, link protocol.Hop) {
 	t.visitRoutes(now, &crossing, func(entry *routeEntry, index int) {
 		if t.recordLostLinks(now, lostLinks, entry.routes[index].path) {
 			entry.failRoute(now, index)
+			if link.From == t.Self {
+				// Only the return of that link can restore the least round trips, and handleLinkUp follows it.
+				entry.leastRoundTrips = 0
+			}
 		}
 	})
 }
@@ -269,6 +273,11 @@ func (t *routeTable) suspectEgresses(now, heardSince clock.Instant) {
 			first, other := &entry.routes[index], &entry.routes[1-index]
 			hasSimilarRoute := other.isUsable(now) && !isMuchSlower(other.roundTrip, first.roundTrip)
 			if first.path.Len() > 1 && first.roundTrip < nearest && !hasSimilarRoute {
+				if entry.noticeDueAt == 0 {
+					entry.demotedUntil = now.Add(downTime)
+					t.runAt(now, entry.rankUsers)
+					t.runAt(entry.demotedUntil, entry.rankUsers)
+				}
 				entry.isSuspect = true
 				entry.noticeDueAt = dueAt
 				// The caller may be about to report one of the listeners as unreachable.

@@ -91,6 +91,8 @@ type routeEntry struct {
 	// noticeDueAt is when controllers will have announced that, or 0. Until then the entry keeps its other route.
 	isSuspect   bool
 	noticeDueAt clock.Instant
+	// Until demotedUntil the listeners of a suspect entry rank as slow ones do, so that dials need not try them first.
+	demotedUntil clock.Instant
 	// leastRoundTrips is the least sum of both round trips that the entry has had while redundant, with this router's present links, or 0.
 	leastRoundTrips time.Duration
 }
@@ -284,4 +286,17 @@ func (e *routeEntry) clearSuspicion(now clock.Instant) {
 	}
 	e.isSuspect = false
 	e.noticeDueAt = 0
+	if e.demotedUntil != 0 {
+		e.demotedUntil = 0
+		e.rankUsers(now)
+	}
+}
+
+// rankUsers follows the start or the end of a demotion.
+func (e *routeEntry) rankUsers(now clock.Instant) {
+	for _, user := range e.users.Values() {
+		if user.service.isRankOutdated = true; user.service.isRankObserved() {
+			user.service.rankListeners(now)
+		}
+	}
 }

@@ -42,3 +42,28 @@ func TestRouteThatWasDisplacedDuringItsProbeIsProbedAgain(t *testing.T) {
 		t.Errorf("sent_at=%d, expected a new probe at %d", entry.routes[0].probe.sentAt, f.now)
 	}
 }
+
+// Each sweep asks for an improvable entry that is old, or older than the news of any link.
+func TestLongerRoutesAreNotImprovableWhileOwnLinkIsDown(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		lost         protocol.Hop
+		isImprovable bool
+	}{"own link": {protocol.Hop{From: 1, To: 5}, false}, "other link": {protocol.Hop{From: 5, To: 3}, true}} {
+		f := newFixture(t)
+		table := f.ingress.routes
+		entry := table.acquire(routeKey{3, 4}, &listener{environment: table.environment})
+		storeRoutes := func(transit, roundTripUs uint32) {
+			routes := []*wirev1.Route{{Routers: []uint32{1, transit, 3}, RoundTripUs: roundTripUs}, {Routers: []uint32{1, 6, 4}, RoundTripUs: 60_000}}
+			table.store(f.now, []*wirev1.RouteEntry{{Key: &wirev1.RouteKey{First: 3, Second: 4}, Routes: routes, IsRedundant: true}}, true)
+		}
+		f.runFor(downTime)
+		storeRoutes(5, 3000)
+		table.failLink(f.now, testCase.lost)
+		if storeRoutes(7, 60_000); entry.isImprovable() != testCase.isImprovable {
+			t.Errorf("%s: is_improvable=%t, expected %t", name, !testCase.isImprovable, testCase.isImprovable)
+		}
+		if table.handleLinkUp(f.now); !entry.isImprovable() {
+			t.Errorf("%s: the entry is not improvable after a link has come up", name)
+		}
+	}
+}

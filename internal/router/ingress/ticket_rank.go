@@ -64,6 +64,9 @@ func (s *service) rankListeners(now clock.Instant) {
 		if listed.avoidance.update(now, priorities[index].IsSlow, listed.hasSlowRecord()) {
 			s.outdateOffers()
 		}
+		if now < listed.routes.demotedUntil && !listed.isUnreachable() {
+			priorities[index] = markSlow(priorities[index])
+		}
 		if now < listed.avoidance.returnEndsAt {
 			returning = append(returning, markSlow(priorities[index]))
 		}

@@ -134,6 +134,23 @@ func TestDeadLinkIsOneFactForAllListenersBehindIt(t *testing.T) {
 	f.waitUntil("a request to the other service is answered without a repeat", 200*time.Millisecond, func() bool { return started.client.hasReadEOF })
 }
 
+// The ingress has lost its links by then, and no controller has found the egresses lost.
+func TestDialAfterLossOfNearestLinksDoesNotTryListenerBehindThem(t *testing.T) {
+	var otherHost *device
+	f := newFireScript(t, func(s *script) {
+		otherHost = s.addDevice("beta", 9, 10)
+		s.addDevice("beta", 3, 4)
+	})
+	f.client.dial("beta", requestPattern)
+	f.runFor(time.Second)
+	f.crashControllers()
+	f.burnDataCenter()
+	f.crash(otherHost.process)
+	f.request(f.client, 260*time.Millisecond)
+	started := f.client.dial("beta", requestPattern)
+	f.waitUntil("a request to the other service is answered by its first open", remoteRequestTime, func() bool { return started.client.hasReadEOF })
+}
+
 func TestNothingIsSentTowardDeadListener(t *testing.T) {
 	runWithAndWithoutControllers(t, addClients(9), func(t *testing.T, f *fireScript) {
 		for _, client := range f.clients {
