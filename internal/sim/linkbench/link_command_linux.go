@@ -25,16 +25,18 @@ const (
 // linkOptions are the flags of "bench link". Every combination of the lists is a case.
 type linkOptions struct {
 	commonOptions
-	layouts           []string
-	directions        []string
-	ratesMbit         []float64
-	roundTrips        []time.Duration
-	lossPercentages   []float64
-	streamCounts      []int
-	queue             time.Duration
-	warmup            time.Duration
-	congestionControl string
-	seed              uint64
+	layouts                   []string
+	directions                []string
+	ratesMbit                 []float64
+	roundTrips                []time.Duration
+	lossPercentages           []float64
+	streamCounts              []int
+	queue                     time.Duration
+	lossBurst, jitter         time.Duration
+	echoPeriod, connectPeriod time.Duration
+	warmup                    time.Duration
+	congestionControl         string
+	seed                      uint64
 }
 
 func newLinkCommand() *cobra.Command {
@@ -63,7 +65,11 @@ func newLinkCommand() *cobra.Command {
 	flags.Float64SliceVar(&options.ratesMbit, "rate", []float64{20}, "Mbit/s in each direction")
 	flags.DurationSliceVar(&options.roundTrips, "round-trip", []time.Duration{defaultRoundTrip}, "round trip of the idle line")
 	flags.Float64SliceVar(&options.lossPercentages, "loss", []float64{0}, "percentage of packets lost in each direction")
-	flags.IntSliceVar(&options.streamCounts, "streams", []int{64}, "bulk transfers")
+	flags.IntSliceVar(&options.streamCounts, "streams", []int{64}, "bulk transfers; 0 measures the echoes and connects alone")
+	flags.DurationVar(&options.lossBurst, "loss-burst", 0, "mean duration of the outages in which --loss occurs (default: independent losses)")
+	flags.DurationVar(&options.jitter, "jitter", 0, "mean of an exponential extra delay in each direction, which reorders no packet")
+	flags.DurationVar(&options.echoPeriod, "echo-period", 50*time.Millisecond, "time between two echoes")
+	flags.DurationVar(&options.connectPeriod, "connect-period", 250*time.Millisecond, "time between two connects")
 	flags.DurationVar(&options.queue, "queue", defaultQueue, "length of the line's drop-tail queue")
 	flags.DurationVar(&options.warmup, "warmup", 4*time.Second, "time between the transfers' start and the measurement")
 	flags.StringVar(&options.congestionControl, "congestion-control", "", "TCP congestion control of both namespaces (default: the machine's)")
@@ -78,7 +84,11 @@ func (o *linkOptions) validate() error {
 		checkRange("rate", o.ratesMbit, 0.01, 1000),
 		checkRange("round-trip", o.roundTrips, 0, 4*time.Second),
 		checkRange("loss", o.lossPercentages, 0, 50),
-		checkRange("streams", o.streamCounts, 1, 5000),
+		checkRange("streams", o.streamCounts, 0, 5000),
+		checkRange("loss-burst", []time.Duration{o.lossBurst}, 0, 10*time.Second),
+		checkRange("jitter", []time.Duration{o.jitter}, 0, time.Second),
+		checkRange("echo-period", []time.Duration{o.echoPeriod}, time.Millisecond, time.Second),
+		checkRange("connect-period", []time.Duration{o.connectPeriod}, time.Millisecond, time.Hour),
 		checkRange("queue", []time.Duration{o.queue}, 0, 10*time.Second),
 		checkRange("warmup", []time.Duration{o.warmup}, 0, time.Hour))
 }
@@ -106,12 +116,12 @@ func multiplyCases[Value any](cases []linkCase, values []Value, setValue func(*l
 }
 
 func writeLinkTable(text *output.Text, results []linkResult) {
-	text.WriteHeader("CASE PATH MBIT/S IDLE_ECHO ECHO_P50 ECHO_P99 CONNECT_P50 CONNECT_P99 FAILED_CONNECTS FAILED_STREAMS STARVED_STREAMS MISSED")
+	text.WriteHeader("CASE PATH MBIT/S IDLE_ECHO ECHO_P50 ECHO_P99 CONNECT_P50 CONNECT_P99 FAILED_CONNECTS FAILED_STREAMS STARVED_STREAMS RETRANSMITTED MISSED")
 	for _, result := range results {
 		writeRow := func(caseName, pathName string, path pathResult, misses []string) {
 			text.WriteRow(caseName, pathName, fmt.Sprintf("%.2f", path.Bulk.GoodputMbit), path.IdleEcho.P50, path.Echo.P50, path.Echo.P99,
 				path.Connects.P50, path.Connects.P99, fmt.Sprintf("%d/%d", path.Connects.FailedCount, path.Connects.AttemptedCount),
-				path.Bulk.FailedCount, path.Bulk.StarvedCount, misses)
+				path.Bulk.FailedCount, path.Bulk.StarvedCount, path.RetransmittedCount, misses)
 		}
 		writeRow(result.String(), "direct", result.Direct, nil)
 		writeRow("", "holdfast", result.Holdfast, formatMisses(result.Misses))

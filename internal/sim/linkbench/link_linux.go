@@ -16,8 +16,6 @@ const (
 	maxEchoExcessMs = 20
 	minGoodputRatio = 0.9
 
-	echoPeriod    = 50 * time.Millisecond
-	connectPeriod = 250 * time.Millisecond
 	// drainTime lets the resets of one path's transfers cross the line before the next path is measured.
 	drainTime = time.Second
 )
@@ -52,6 +50,8 @@ type pathResult struct {
 	IdleEcho workload.Latencies  `json:"idle_echo"`
 	Echo     workload.Latencies  `json:"echo"`
 	Connects workload.Latencies  `json:"connects"`
+	// RetransmittedCount is the TCP segments that the kernels of both namespaces sent again.
+	RetransmittedCount int `json:"retransmitted_segments"`
 }
 
 type linkResult struct {
@@ -71,7 +71,7 @@ func (o *linkOptions) measureLink(ctx context.Context, bed *testbed.Testbed, mea
 	}
 	// Direct TCP goes first, so that it has the line to itself.
 	dialDirect := site.NewDialFunc(targetAddress)
-	if result.Direct, err = o.measurePath(ctx, core, measured, func() (bulk, probe workload.DialFunc, err error) {
+	if result.Direct, err = o.measurePath(ctx, core, site, measured, func() (bulk, probe workload.DialFunc, err error) {
 		return dialDirect, dialDirect, nil
 	}); err != nil {
 		return result, fmt.Errorf("direct TCP: %w", err)
@@ -79,7 +79,7 @@ func (o *linkOptions) measureLink(ctx context.Context, bed *testbed.Testbed, mea
 	if err := testbed.SleepFor(ctx, drainTime+o.queue); err != nil {
 		return result, err
 	}
-	if result.Holdfast, err = o.measurePath(ctx, core, measured, func() (bulk, probe workload.DialFunc, err error) {
+	if result.Holdfast, err = o.measurePath(ctx, core, site, measured, func() (bulk, probe workload.DialFunc, err error) {
 		return o.startDevices(ctx, bed, core, site, measured.Layout)
 	}); err != nil {
 		return result, err
@@ -111,6 +111,8 @@ func (o *linkOptions) addNamespaces(bed *testbed.Testbed, measured linkCase) (co
 		RoundTrip:     time.Duration(measured.RoundTripMs * float64(time.Millisecond)),
 		Queue:         o.queue,
 		Loss:          measured.LossPercent / 100,
+		LossBurst:     o.lossBurst,
+		Jitter:        o.jitter,
 	}, o.seed)
 	return ends[0].Namespace, ends[1].Namespace, err
 }
@@ -134,7 +136,7 @@ func (o *linkOptions) startDevices(ctx context.Context, bed *testbed.Testbed, co
 }
 
 // measurePath runs a workload server in core, and measures the path to it that setUp returns.
-func (o *linkOptions) measurePath(ctx context.Context, core *testbed.Namespace, measured linkCase,
+func (o *linkOptions) measurePath(ctx context.Context, core, site *testbed.Namespace, measured linkCase,
 	setUp func() (bulk, probe workload.DialFunc, err error),
 ) (result pathResult, err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -154,12 +156,16 @@ func (o *linkOptions) measurePath(ctx context.Context, core *testbed.Namespace, 
 		return result, err
 	}
 	defer echo.Close()
-	if result.IdleEcho, err = echo.Measure(ctx, workload.Schedule{Period: echoPeriod, Duration: time.Second}, workload.RequestTimeout); err != nil {
+	if result.IdleEcho, err = echo.Measure(ctx, workload.Schedule{Period: o.echoPeriod, Duration: time.Second}, workload.RequestTimeout); err != nil {
 		return result, err
 	}
 
 	bulk := server.StartBulk(ctx, dialBulk, measured.listModes())
 	if err := testbed.SleepFor(ctx, o.warmup); err != nil {
+		return result, err
+	}
+	initialCount, err := countRetransmissions(core, site)
+	if err != nil {
 		return result, err
 	}
 	var group errgroup.Group
@@ -168,15 +174,27 @@ func (o *linkOptions) measurePath(ctx context.Context, core *testbed.Namespace, 
 		return err
 	})
 	group.Go(func() (err error) {
-		result.Echo, err = echo.Measure(ctx, workload.Schedule{Period: echoPeriod, Duration: o.duration}, workload.RequestTimeout)
+		result.Echo, err = echo.Measure(ctx, workload.Schedule{Period: o.echoPeriod, Duration: o.duration}, workload.RequestTimeout)
 		return err
 	})
 	group.Go(func() (err error) {
-		result.Connects, err = workload.MeasureRequests(ctx, workload.Schedule{Period: connectPeriod, Duration: o.duration}, dialProbe.Connect)
+		result.Connects, err = workload.MeasureRequests(ctx, workload.Schedule{Period: o.connectPeriod, Duration: o.duration}, dialProbe.Connect)
 		return err
 	})
-	err = group.Wait()
+	if err := group.Wait(); err != nil {
+		return result, err
+	}
+	finalCount, err := countRetransmissions(core, site)
+	result.RetransmittedCount = finalCount - initialCount
 	return result, err
+}
+
+func countRetransmissions(namespaces ...*testbed.Namespace) (total int, err error) {
+	for _, namespace := range namespaces {
+		count, readError := namespace.ReadTCPCounter("RetransSegs")
+		total, err = total+count, errors.Join(err, readError)
+	}
+	return total, err
 }
 
 func listLinkMisses(direct, holdfast pathResult) []string {

@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -100,6 +102,24 @@ func (n *Namespace) Listen(address string) (listener net.Listener, err error) {
 		return err
 	})
 	return listener, err
+}
+
+// ReadTCPCounter returns a column of the "Tcp:" lines of the namespace's /proc/net/snmp.
+func (n *Namespace) ReadTCPCounter(name string) (int, error) {
+	var content []byte
+	if err := n.Enter(func() (err error) {
+		content, err = os.ReadFile("/proc/thread-self/net/snmp")
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	_, table, _ := strings.Cut(string(content), "\nTcp:")
+	names, values, _ := strings.Cut(table, "\nTcp:")
+	index := slices.Index(strings.Fields(names), name)
+	if index < 0 {
+		return 0, fmt.Errorf("the kernel has no TCP counter name=%q", name)
+	}
+	return strconv.Atoi(strings.Fields(values)[index])
 }
 
 // SetSysctl sets a kernel parameter of the namespace. name begins with "net.".

@@ -33,3 +33,33 @@ func TestShaperLosesTheStatedShare(t *testing.T) {
 		t.Errorf("lost %d of 10000 packets, expected about 1000", lostCount)
 	}
 }
+
+func TestShaperLosesInBurstsAndJittersInOrder(t *testing.T) {
+	conditions := LineConditions{BitsPerSecond: 1e9, Loss: 0.05, LossBurst: 50 * time.Millisecond, Jitter: 10 * time.Millisecond}
+	direction := &shaper{conditions: conditions, random: rand.New(rand.NewPCG(1, 1))}
+	const packetCount = 1_000_000
+	var lostCount, burstCount int
+	var totalDelay time.Duration
+	var lastArrivalAt time.Time
+	wasDelivered := true
+	for index := range packetCount {
+		now := time.Unix(0, 0).Add(time.Duration(index) * time.Millisecond)
+		arrivalAt, isDelivered := direction.schedulePacket(now, 100)
+		if arrivalAt.Before(lastArrivalAt) {
+			t.Fatalf("packet index=%d overtakes its predecessor", index)
+		}
+		if !isDelivered {
+			lostCount++
+		}
+		if wasDelivered && !isDelivered {
+			burstCount++
+		}
+		totalDelay, lastArrivalAt, wasDelivered = totalDelay+arrivalAt.Sub(now), arrivalAt, isDelivered
+	}
+	if lostCount < 45_000 || lostCount > 55_000 || burstCount < 900 || burstCount > 1100 {
+		t.Errorf("lost_count=%d burst_count=%d, expected about 50000 and 1000", lostCount, burstCount)
+	}
+	if meanDelay := totalDelay / packetCount; meanDelay < conditions.Jitter || meanDelay > 2*conditions.Jitter {
+		t.Errorf("mean_delay=%s, expected 1 to 2 times jitter=%s", meanDelay, conditions.Jitter)
+	}
+}
