@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// minRetransmissionTimeout is the least that a kernel with 100 ticks a second accepts.
+const minRetransmissionTimeout = 20 * time.Millisecond
+
 var readOrdinarily = syscall.Read
 
 func (s *socket) readKernelState() (state kernelState, isAvailable bool) {
@@ -62,6 +65,14 @@ func callSocket(number uintptr, fileDescriptor int, buffer []byte) (int, error) 
 		return 0, errno
 	}
 	return int(size), nil
+}
+
+// shortenRetransmissionTimeout lowers the least timeout from 200 ms, which is most of the delay of a lost packet that no other
+// follows. The kernel lowers its delay of acknowledgments with it. Before Linux 6.15 the call fails, and the default stays.
+func shortenRetransmissionTimeout(raw syscall.RawConn) {
+	_ = raw.Control(func(fileDescriptor uintptr) {
+		_ = unix.SetsockoptInt(int(fileDescriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
+	})
 }
 
 // selectCongestionControl asks for BBR, because one hop carries many streams, and CUBIC slows them all at each

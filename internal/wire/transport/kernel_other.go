@@ -22,3 +22,5 @@ func (*socket) readKernelState() (state kernelState, isAvailable bool) { return 
 func isStalled(net.Conn) bool { return false }
 
 func selectCongestionControl(syscall.RawConn) {}
+
+func shortenRetransmissionTimeout(syscall.RawConn) {}
