@@ -3,6 +3,7 @@ package sdk
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -65,6 +66,9 @@ func (c *Client) connectRouter(attachment *client.Attachment, timeout time.Durat
 	limits := connectionLimits
 	limits.MaxDatagramQueueSize = int(min(c.options.MemoryLimit/4, int64(limits.MaxQueueSize)))
 	conn := c.driver.NewConn(secured, limits)
+	conn.EnableBulkDial(func(ctx context.Context) (*tls.Conn, error) {
+		return transport.DialTLS(ctx, c.options.network, router.Address, c.machine.Credentials().ClientTLS(protocol.Bulk, pki.RoleRouter))
+	})
 	peer, err := pki.ReadPeer(secured.ConnectionState())
 	if err != nil || peer.Name != router.Name {
 		conn.Close()

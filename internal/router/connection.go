@@ -53,7 +53,9 @@ func (r *Router) serveConnection(secured *tls.Conn) {
 	var err error
 	switch readProtocol(secured) {
 	case protocol.Link:
-		_, _, err = r.startLink(secured)
+		_, _, err = r.startLink(secured, nil)
+	case protocol.Bulk:
+		err = r.bulkAcceptor.Accept(secured)
 	case protocol.ControlProxy:
 		err = r.serveProxy(secured)
 	default:
@@ -66,7 +68,8 @@ func (r *Router) serveConnection(secured *tls.Conn) {
 
 // serveDevice returns when the connection ends, with an error if it refuses the device.
 func (r *Router) serveDevice(secured *tls.Conn) error {
-	device, conn, err := addPeer(r, secured, pki.RoleIdentity, dataLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*edge.Device, error) {
+	conn := r.newDataConn(secured, nil)
+	device, err := addPeer(r, secured, conn, pki.RoleIdentity, func(now clock.Instant, peer pki.Peer) (*edge.Device, error) {
 		identity := &wirev1.Device{IdentityId: peer.ID, Name: peer.Name, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}
 		device, err := r.node.Devices.Add(now, identity, peer.Name, secured.RemoteAddr().String(), conn)
 		if err == nil {
@@ -86,18 +89,28 @@ func (r *Router) serveDevice(secured *tls.Conn) error {
 	return nil
 }
 
+// newDataConn returns a hop to a device or a neighbor. dialBulk is nil if this router is its server.
+func (r *Router) newDataConn(secured *tls.Conn, dialBulk transport.BulkDialFunc) *driver.Conn {
+	conn := r.driver.NewConn(secured, dataLimits)
+	if dialBulk != nil {
+		conn.EnableBulkDial(dialBulk)
+	} else {
+		conn.EnableBulkAccept(&r.bulkAcceptor)
+	}
+	return conn
+}
+
 // addPeer calls add as a step of the node, if the other end of secured has role. After an error the connection is closed.
-func addPeer[Added any](r *Router, secured *tls.Conn, role pki.Role, limits transport.Limits, add func(clock.Instant, pki.Peer, *driver.Conn) (Added, error)) (added Added, conn *driver.Conn, err error) {
-	conn = r.driver.NewConn(secured, limits)
+func addPeer[Added any](r *Router, secured *tls.Conn, conn *driver.Conn, role pki.Role, add func(clock.Instant, pki.Peer) (Added, error)) (added Added, err error) {
 	peer, err := pki.ReadPeer(secured.ConnectionState())
 	if err == nil && peer.Role != role {
 		err = fmt.Errorf("%q has role %q, expected %q", peer.Name, peer.Role, role)
 	} else if err == nil {
 		err = net.ErrClosed
-		r.runStep(func(now clock.Instant) { added, err = add(now, peer, conn) })
+		r.runStep(func(now clock.Instant) { added, err = add(now, peer) })
 	}
 	if err != nil {
 		conn.Close()
 	}
-	return added, conn, err
+	return added, err
 }

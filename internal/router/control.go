@@ -12,7 +12,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
-	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -90,7 +89,8 @@ func (r *Router) serveControl(ctx context.Context, network transport.Dialer, add
 		return false, err
 	}
 	presented := presentedCertificate{leaf: credentials.Chain[0], savedRootID: r.saver.ReadSavedRootID()}
-	session, conn, err := addPeer(r, secured, pki.RoleController, controlLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*controllers.Session, error) {
+	conn := r.driver.NewConn(secured, controlLimits)
+	session, err := addPeer(r, secured, conn, pki.RoleController, func(now clock.Instant, peer pki.Peer) (*controllers.Session, error) {
 		r.node.Pool.SavedRootID, r.node.Address = presented.savedRootID, r.selectAddress(secured.LocalAddr())
 		return addSession(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
 	})

@@ -45,7 +45,7 @@ func (r *Router) replaceOutdatedConnection(now clock.Instant) {
 // replaceCredentials publishes credentials and saves them in the background. It requires the lock, as do its callers.
 func (r *Router) replaceCredentials(credentials *pki.Credentials) {
 	r.credentials.Store(credentials)
-	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link, protocol.ControlProxy))
+	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link, protocol.Bulk, protocol.ControlProxy))
 	r.saver.Save(credentials)
 	if r.peers.SetRoots(credentials.Roots) {
 		close(r.rootsChanged)

@@ -21,7 +21,7 @@ var sourceSeed = maphash.MakeSeed()
 
 // admitHandshake returns the server's configuration. It makes the public-key work of a device's TLS handshake wait for its turn.
 func (r *Router) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !slices.Contains(hello.SupportedProtos, protocol.Edge) {
+	if !slices.Contains(hello.SupportedProtos, protocol.Edge) && !slices.Contains(hello.SupportedProtos, protocol.Bulk) {
 		return r.serverTLS.Load(), nil
 	}
 	source, refusals := maphash.Comparable(sourceSeed, transport.ParseSource(hello.Conn.RemoteAddr())), make(chan error, 1)

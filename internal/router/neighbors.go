@@ -144,7 +144,9 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string, 
 	}
 	secured, err := transport.DialTLS(ctx, redialer{linkSegments.WrapDialer(r.network)}, address, config)
 	if err == nil {
-		conn, ended, err = r.startLink(secured)
+		conn, ended, err = r.startLink(secured, func(ctx context.Context) (*tls.Conn, error) {
+			return transport.DialTLS(ctx, linkSegments.WrapDialer(r.network), address, r.credentials.Load().ClientTLS(protocol.Bulk, pki.RoleRouter))
+		})
 	}
 	if _, isProxied := errors.AsType[netdial.ProxyError](err); isProxied && ctx.Err() == nil {
 		// Unlike a dead neighbor, an HTTP proxy's refusal shows nowhere else.
@@ -156,8 +158,9 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string, 
 }
 
 // startLink serves a neighbor in the background and closes the channel at its end, or returns why it refuses it.
-func (r *Router) startLink(secured *tls.Conn) (*driver.Conn, <-chan struct{}, error) {
-	added, conn, err := addPeer(r, secured, pki.RoleRouter, dataLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*link.Link, error) {
+func (r *Router) startLink(secured *tls.Conn, dialBulk transport.BulkDialFunc) (*driver.Conn, <-chan struct{}, error) {
+	conn := r.newDataConn(secured, dialBulk)
+	added, err := addPeer(r, secured, conn, pki.RoleRouter, func(now clock.Instant, peer pki.Peer) (*link.Link, error) {
 		if r.node.Pool.IsDuplicate() {
 			return nil, errors.New("controllers have refused this process as a duplicate")
 		}

@@ -81,11 +81,12 @@ type Router struct {
 	workers sync.WaitGroup
 
 	// serverTLS follows credentials, which saver writes.
-	credentials atomic.Pointer[pki.Credentials]
-	serverTLS   atomic.Pointer[tls.Config]
-	saver       *pki.Saver
-	peers       pki.PeerMonitor
-	hosted      *hosting.Host
+	credentials  atomic.Pointer[pki.Credentials]
+	serverTLS    atomic.Pointer[tls.Config]
+	bulkAcceptor transport.BulkAcceptor
+	saver        *pki.Saver
+	peers        pki.PeerMonitor
+	hosted       *hosting.Host
 
 	// driver guards node and the fields below.
 	driver *driver.Driver
@@ -131,7 +132,7 @@ func Start(options Options) (*Router, error) {
 	r.saver = pki.NewSaver(options.CredentialsFile, credentials, r.logger)
 	r.credentials.Store(credentials)
 	r.peers.SetRoots(credentials.Roots)
-	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link, protocol.ControlProxy))
+	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link, protocol.Bulk, protocol.ControlProxy))
 	machineClock := cmp.Or[clock.Clock](options.Clock, clock.System{})
 	r.node = node.New(clock.ReadProcessClock(), node.Options{
 		Settings: machine.Settings{

@@ -10,6 +10,8 @@ const (
 	Control = "holdfast-control/2"
 	Link    = "holdfast-link/2"
 	Edge    = "holdfast-edge/2"
+	// Bulk is the second connection of a hop of Link or Edge.
+	Bulk = "holdfast-bulk/1"
 	// ControlProxy carries a connection of Control through a neighbor.
 	ControlProxy = "holdfast-control-proxy/1"
 )

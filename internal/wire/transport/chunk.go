@@ -13,7 +13,6 @@ import (
 const (
 	headerSize   = 5
 	maxChunkSize = 1<<20 - 1
-	maxFrameType = 1<<7 - 1
 
 	// laneCount is the number of frames whose fragments may interleave. Lanes are
 	// numbered from 1. At most one of them holds a frame above protocol.MaxDataFrameSize.

@@ -56,10 +56,12 @@ type Conn struct {
 	socket *socket
 	limits Limits
 	reader reader
+	// split is nil unless the hop may open a bulk connection.
+	split *splitter
 	// yielder precedes a write, so that the other readers of a saturated process add their frames to it.
 	yielder overload.Yielder
 
-	// mutex guards the fields below. It is a leaf in every lock order.
+	// mutex guards the fields below. Only the mutex of the bulk connection, and leaves, are locked under it.
 	mutex sync.Mutex
 	state connState
 	// output holds the chunks of the next write, which window has counted.
@@ -100,17 +102,22 @@ func NewConn(conn net.Conn, limits Limits) *Conn {
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
 // LastReceived returns when the last byte arrived, on clock.ReadProcessClock.
-func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.socket.receivedAt.Load()) }
+func (c *Conn) LastReceived() clock.Instant {
+	if c.split != nil {
+		return max(c.socket.lastReceived(), c.split.lastReceived())
+	}
+	return c.socket.lastReceived()
+}
 
-// TransferredSize returns the bytes that were sent and received since the handshake.
+// TransferredSize returns the bytes that the main connection has sent and received since the handshake.
 func (c *Conn) TransferredSize() int64 { return c.socket.transferredSize.Load() }
 
 // Send queues one frame whose payload is a copy of parts, concatenated. The frames
 // of one flow and class keep their order. The frame is written when batch is flushed, or
 // by another goroutine if batch is nil. ErrQueueFull means that flow is over its quota, or that the frame was shed.
 func (c *Conn) Send(batch *Batch, flow protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, parts ...[]byte) error {
-	if frameType == frameHop || frameType > maxFrameType {
-		return fmt.Errorf("frame type is %d, expected 1 to %d", frameType, maxFrameType)
+	if frameType == frameHop || frameType >= firstSplitType {
+		return fmt.Errorf("frame type is %d, expected 1 to %d", frameType, firstSplitType-1)
 	}
 	size := 0
 	for _, part := range parts {
@@ -142,11 +149,20 @@ func (c *Conn) SendMessage(batch *Batch, flow protocol.Flow, flags protocol.Flag
 // send calls fill with the space for a payload of size bytes.
 func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size int, fill func(payload []byte) error) error {
 	now := clock.ReadProcessClock()
-	circuit := newCircuitPath(flow, frame.flags)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.state != stateOpen {
 		return net.ErrClosed
+	}
+	return c.sendLocked(now, batch, flow, frame, size, fill)
+}
+
+func (c *Conn) sendLocked(now clock.Instant, batch *Batch, flow protocol.Flow, frame queuedFrame, size int, fill func(payload []byte) error) error {
+	circuit := newCircuitPath(flow, frame.flags)
+	if c.split != nil && circuit[levelClass] == classData {
+		if isTaken, err := c.split.routeFrame(now, batch, flow, frame, size, fill); isTaken {
+			return err
+		}
 	}
 	c.window.limit.recordIdentity(now, flow.Identity)
 	c.activity.recordFrame(now, flow, clock.ReadCPUTime)
@@ -192,6 +208,7 @@ func (c *Conn) DropFlow(flow protocol.Flow) {
 	if c.queue != nil {
 		c.queue.dropCircuit(newCircuitPath(flow, 0))
 	}
+	c.split.dropFlow(flow)
 }
 
 // QueueSize returns the bytes that wait to be written.
@@ -211,6 +228,9 @@ func (c *Conn) CloseAfterFlush(timeout time.Duration) {
 	defer c.mutex.Unlock()
 	if c.state == stateOpen {
 		c.state = stateClosing
+		if bulk := c.split.getBulk(); bulk != nil {
+			c.split.releaseFlows(bulk, clock.Never)
+		}
 		c.requestWrite(nil)
 		time.AfterFunc(timeout, c.Close)
 	}
@@ -221,6 +241,9 @@ func (c *Conn) CloseAfterFlush(timeout time.Duration) {
 func (c *Conn) Close() {
 	c.mutex.Lock()
 	c.discardFrames()
+	if c.split != nil {
+		c.split.closeBulk()
+	}
 	c.mutex.Unlock()
 	_ = c.socket.Close()
 }

@@ -56,7 +56,12 @@ type reader struct {
 }
 
 // ReaderBatch returns the Batch of the goroutine that calls ReadFrame, which flushes it before it blocks or fails.
-func (c *Conn) ReaderBatch() *Batch { return &c.reader.batch }
+func (c *Conn) ReaderBatch() *Batch {
+	if c.split != nil && c.split.bulkBatch != nil {
+		return c.split.bulkBatch
+	}
+	return &c.reader.batch
+}
 
 // ReadFrame returns the next frame. Its payload is valid until the next call.
 func (c *Conn) ReadFrame() (Frame, error) {
@@ -83,6 +88,10 @@ func (c *Conn) ReadFrames(handleFrame func(Frame) error) (err error) {
 		// This slice is the connection's own. Its certificates would be a quarter of an idle connection's objects.
 		clear(secured.ConnectionState().PeerCertificates)
 	}
+	if c.split != nil {
+		c.split.setHandler(handleFrame)
+		handleFrame = c.split.receiveMainFrame
+	}
 	for err == nil {
 		var frame Frame
 		if frame, err = c.ReadFrame(); err == nil {
@@ -90,6 +99,9 @@ func (c *Conn) ReadFrames(handleFrame func(Frame) error) (err error) {
 		}
 	}
 	c.reader.batch.Flush()
+	if c.split != nil {
+		err = c.split.endDeliveries(err)
+	}
 	c.Close()
 	return err
 }
@@ -107,7 +119,7 @@ func (c *Conn) readChunk() (chunkHeader, error) {
 		return header, err
 	}
 	if header.frameType == frameHop {
-		return header, c.readHopChunk(r.scratch[:header.size])
+		return header, c.readHopChunk(header.flags, r.scratch[:header.size])
 	}
 	r.heldSize += header.size
 	_, err := io.ReadFull(c.stream, r.lanes[header.lane].extend(header.size))
@@ -134,7 +146,7 @@ func (r *reader) checkHeader(header chunkHeader, maxFrameSize int) error {
 	return nil
 }
 
-func (c *Conn) readHopChunk(payload []byte) error {
+func (c *Conn) readHopChunk(flags protocol.Flags, payload []byte) error {
 	if _, err := io.ReadFull(c.stream, payload); err != nil {
 		return err
 	}
@@ -142,8 +154,9 @@ func (c *Conn) readHopChunk(payload []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(payload) == probeSize {
+		c.split.handleProbeFlags(&r.batch, flags)
 		c.acknowledgment = binary.BigEndian.AppendUint32(c.acknowledgment[:0], r.receivedCount.Load())
-		c.acknowledgment = binary.BigEndian.AppendUint32(c.acknowledgment, toMicroseconds(c.LastReceived()))
+		c.acknowledgment = binary.BigEndian.AppendUint32(c.acknowledgment, toMicroseconds(c.socket.lastReceived()))
 		if delay := c.sampleInputDelay(); delay >= minReportedDelay {
 			c.acknowledgment = binary.BigEndian.AppendUint32(c.acknowledgment, uint32(delay.Microseconds()))
 		}
@@ -160,7 +173,7 @@ func (c *Conn) readHopChunk(payload []byte) error {
 			// The bytes that a shorter answer lacks count as 0.
 			clear(r.scratch[len(payload):])
 			c.window.limit.observe(&delaySample{
-				probe: answered, answeredAt: c.LastReceived(), wall: time.Duration(time.Now().UnixNano()), arrivalUs: binary.BigEndian.Uint32(r.scratch[4:]),
+				probe: answered, answeredAt: c.socket.lastReceived(), wall: time.Duration(time.Now().UnixNano()), arrivalUs: binary.BigEndian.Uint32(r.scratch[4:]),
 				lateness: queueDelays{forward: time.Duration(binary.BigEndian.Uint32(r.scratch[8:])) * time.Microsecond, reverse: c.sampleInputDelay()},
 			}, c.socket.readKernelState)
 		}
@@ -174,7 +187,7 @@ func (c *Conn) readHopChunk(payload []byte) error {
 // sampleInputDelay returns the last measurement, and starts another if one is due. It requires mutex.
 func (c *Conn) sampleInputDelay() time.Duration {
 	r := &c.reader
-	if (c.socket.raw != nil || c.socket.tryWriter != nil) && int64(c.LastReceived()) >= r.nextMeasurementAt.Load() {
+	if (c.socket.raw != nil || c.socket.tryWriter != nil) && int64(c.socket.lastReceived()) >= r.nextMeasurementAt.Load() {
 		r.nextMeasurementAt.Store(int64(clock.Never))
 		go func() {
 			r.inputDelay.Store(int64(overload.MeasureInputDelay()))
@@ -187,7 +200,7 @@ func (c *Conn) sampleInputDelay() time.Duration {
 // prepareRead is called by the socket before each read that may block.
 func (c *Conn) prepareRead() {
 	r := &c.reader
-	switch receivedAt := c.LastReceived(); {
+	switch receivedAt := c.socket.lastReceived(); {
 	case !r.isInChunk:
 		r.isInChunk = true
 		r.partialSince = 0

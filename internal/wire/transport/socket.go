@@ -159,6 +159,8 @@ func (s *socket) readInput(fileDescriptor uintptr) (isDone bool) {
 	return true
 }
 
+func (s *socket) lastReceived() clock.Instant { return clock.Instant(s.receivedAt.Load()) }
+
 func (s *socket) recordReceipt(size int) {
 	if size > 0 {
 		s.transferredSize.Add(int64(size))

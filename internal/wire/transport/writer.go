@@ -115,7 +115,7 @@ func (c *Conn) write(canBlock bool) {
 	}
 	c.isWriting = false
 	// A close before the last probe is answered would reset the connection, and lose what is in flight.
-	shouldClose := c.state == stateClosing && len(c.window.probes) == 0
+	shouldClose := c.state == stateClosing && len(c.window.probes) == 0 && !c.split.hasMovedFlows()
 	c.mutex.Unlock()
 	if shouldClose {
 		c.Close()
