@@ -85,6 +85,12 @@ type Conn struct {
 // NewConn takes ownership of conn, whose handshake is complete. A connection
 // from DialTLS or ServeTLS needs fewer system calls than another TLS connection.
 func NewConn(conn net.Conn, limits Limits) *Conn {
+	created := newConn(conn, limits)
+	created.socket.preferLatency()
+	return created
+}
+
+func newConn(conn net.Conn, limits Limits) *Conn {
 	created := &Conn{limits: limits, stream: conn}
 	if secured, ok := conn.(*tls.Conn); ok {
 		created.socket, _ = secured.NetConn().(*socket)

@@ -80,10 +80,16 @@ func (s *socket) attach(owner *Conn) {
 		// The only error is that of a nil connection.
 		s.raw, _ = tcp.SyscallConn()
 		selectCongestionControl(s.raw)
-		// Loopback loses no packet, so there a short timeout could only expire falsely.
-		if peer, _ := tcp.RemoteAddr().(*net.TCPAddr); peer != nil && !peer.IP.IsLoopback() {
-			shortenRetransmissionTimeout(s.raw)
-		}
+	}
+}
+
+// preferLatency follows attach. Loopback loses no packet, so there a short timeout could only expire falsely.
+func (s *socket) preferLatency() {
+	if s.raw == nil {
+		return
+	}
+	if peer, _ := s.RemoteAddr().(*net.TCPAddr); peer != nil && !peer.IP.IsLoopback() {
+		shortenRetransmissionTimeout(s.raw)
 	}
 }
 

@@ -36,6 +36,10 @@ const (
 	serialSize     = 8
 )
 
+func isSplitType(frameType protocol.FrameType) bool {
+	return frameType >= firstSplitType && frameType <= frameBulkClosed
+}
+
 const (
 	// splitTickInterval is the time between two keepalives on each connection of a split hop.
 	splitTickInterval = time.Second
@@ -89,7 +93,8 @@ type bulkConn struct {
 
 // attach makes secured the bulk connection, or closes it if attempt has ended.
 func (s *splitter) attach(attempt context.Context, secured *tls.Conn) {
-	bulk := &bulkConn{Conn: NewConn(secured, s.main.limits), createdAt: clock.ReadProcessClock(), fencePassed: make(chan struct{}, 1), closed: make(chan struct{})}
+	// It keeps the kernel's retransmission timeout, because a false one costs throughput.
+	bulk := &bulkConn{Conn: newConn(secured, s.main.limits), createdAt: clock.ReadProcessClock(), fencePassed: make(chan struct{}, 1), closed: make(chan struct{})}
 	bulk.usedAt.Store(int64(bulk.createdAt))
 	s.main.mutex.Lock()
 	defer s.main.mutex.Unlock()
@@ -207,7 +212,7 @@ func (s *splitter) receiveMainFrame(frame Frame) error {
 	defer s.deliveryMutex.Unlock()
 	switch {
 	case s.failure != nil:
-	case frame.Type < firstSplitType:
+	case !isSplitType(frame.Type):
 		s.failure = s.handleFrame(frame)
 	default:
 		s.failure = s.handleSplitFrame(frame)
@@ -251,7 +256,7 @@ func (s *splitter) receiveBulkFrame(bulk *bulkConn, frame Frame) error {
 		return s.main.sendCopy(batch, protocol.Flow{}, queuedFrame{frameType: frameReleased, flags: protocol.FlagUrgent, isReliable: true}, frame.Payload)
 	case frame.Type == frameFence:
 		return s.waitForFence(bulk, serial)
-	case frame.Type >= firstSplitType:
+	case isSplitType(frame.Type):
 		return nil
 	}
 	bulk.usedAt.Store(int64(bulk.socket.lastReceived()))
