@@ -88,7 +88,7 @@ func (o *linkOptions) validate() error {
 		checkRange("loss-burst", []time.Duration{o.lossBurst}, 0, 10*time.Second),
 		checkRange("jitter", []time.Duration{o.jitter}, 0, time.Second),
 		checkRange("echo-period", []time.Duration{o.echoPeriod}, time.Millisecond, time.Second),
-		checkRange("connect-period", []time.Duration{o.connectPeriod}, time.Millisecond, time.Hour),
+		checkRange("connect-period", []time.Duration{o.connectPeriod}, time.Millisecond, o.duration),
 		checkRange("queue", []time.Duration{o.queue}, 0, 10*time.Second),
 		checkRange("warmup", []time.Duration{o.warmup}, 0, time.Hour))
 }
