@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"net/http/httptrace"
 	"net/netip"
 	"os"
@@ -86,6 +87,11 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	hasExternalResolver := flags.Bool("external-resolver", false, "leave it to a service manager to run holdfast tunnel resolver")
 	shouldRemove := flags.Bool("remove", false, "only end the resolver process of a stopped tunnel, unblock what it covered, and exit")
 	command.MarkFlagsMutuallyExclusive("restore-dns", "remove", "dns-listen")
+	flags.StringVar(&options.ParentSocket, "tun-socket", "",
+		"get the TUN device from a parent process, such as an app's VpnService, at the Unix socket `PATH`; needs no privilege")
+	for _, name := range []string{"interface", "dns-listen", "gateways", "exempt", "udp-server", "restore-dns", "external-resolver", "remove"} {
+		command.MarkFlagsMutuallyExclusive("tun-socket", name)
+	}
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		return serveTunnel(ctx, opened, overlay, options)
 	}, sdk.WithNetwork(&network), manualAckOption).prepareProviderCall = network.traceRequests
@@ -100,6 +106,8 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		switch {
 		case flags.Changed("dns-listen") && !options.DNSListen.IsValid():
 			return newUsageError("--dns-listen is empty")
+		case flags.Changed("tun-socket") && options.ParentSocket == "":
+			return newUsageError("--tun-socket is empty")
 		case *shouldRestore:
 			return intercept.RestoreResolvConf(options.Interface)
 		case *shouldRemove:
@@ -118,7 +126,8 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		}
 		options.ClusterID, options.ListOwnHosts = credentials.ClusterID, a.listOwnHosts
 		options.LoadCredentials = func() (*pki.Credentials, error) { return pki.LoadCredentials(a.identityFile) }
-		if !*hasExternalResolver {
+		ownsResolver := !*hasExternalResolver && options.ParentSocket == ""
+		if ownsResolver {
 			if options.ResolverCommand, err = a.buildResolverCommand(options.Interface); err != nil {
 				return err
 			}
@@ -126,7 +135,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		options.NamesFile, options.ServicesFile = a.identityFile+".names", a.identityFile+".services"
 		prepareServerProcess()
 		options.Logger = a.newQueuedLogger()
-		if !*hasExternalResolver && os.Getenv("NOTIFY_SOCKET") != "" {
+		if ownsResolver && os.Getenv("NOTIFY_SOCKET") != "" {
 			options.Logger.Warn("systemd ends the resolver process with this unit, so no name will resolve while the unit is stopped: " +
 				"install this release's holdfast-tunnel.service and holdfast-resolver.service")
 		}
@@ -134,6 +143,13 @@ func (a *application) newTunnelCommand() *cobra.Command {
 			return err
 		}
 		network.tunnel = opened
+		if options.ParentSocket != "" {
+			// A parent exempts sockets, not destinations, so it must get those to the OIDC provider too.
+			http.DefaultTransport.(*http.Transport).DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+				return opened.DialOutside(ctx, address)
+			}
+			return errors.Join(runWithOverlay(command, arguments), opened.Close())
+		}
 		warnOfAbandonedTunnels(options.Logger, options.Interface)
 		err = errors.Join(runWithOverlay(command, arguments), opened.Close())
 		message := "covered addresses and names stay blocked until the next start"

@@ -56,9 +56,20 @@ func (dial DialFunc) DialFor(ctx context.Context, client netip.AddrPort, network
 
 var localAddresses struct {
 	// mutex is a leaf.
-	mutex  sync.Mutex
-	list   []net.Addr
-	readAt time.Time
+	mutex   sync.Mutex
+	list    []net.Addr
+	readAt  time.Time
+	isFixed bool
+}
+
+// FixLocalAddresses names this machine's addresses, for a process that may not ask the system for them.
+func FixLocalAddresses(addresses ...netip.Addr) {
+	localAddresses.mutex.Lock()
+	defer localAddresses.mutex.Unlock()
+	localAddresses.list, localAddresses.isFixed = nil, true
+	for _, ip := range addresses {
+		localAddresses.list = append(localAddresses.list, &net.IPNet{IP: ip.AsSlice()})
+	}
 }
 
 func isLocalAddress(ip netip.Addr) bool {
@@ -67,7 +78,7 @@ func isLocalAddress(ip netip.Addr) bool {
 	}
 	localAddresses.mutex.Lock()
 	defer localAddresses.mutex.Unlock()
-	if time.Since(localAddresses.readAt) > localAddressLifetime {
+	if !localAddresses.isFixed && time.Since(localAddresses.readAt) > localAddressLifetime {
 		// After an error every client is logged.
 		localAddresses.list, _ = net.InterfaceAddrs()
 		localAddresses.readAt = time.Now()

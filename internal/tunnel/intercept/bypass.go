@@ -16,7 +16,7 @@ import (
 
 // DialOutside connects to a HOST:PORT as if there were no tunnel. It changes nothing for other sockets.
 func (t *Tunnel) DialOutside(ctx context.Context, hostPort string) (net.Conn, error) {
-	return netdial.NewDirectDialer(t.lookUpOutside, t.exemptOwnSocket)(ctx, hostPort)
+	return netdial.NewDirectDialer(t.lookUpOutside, t.protectSocket)(ctx, hostPort)
 }
 
 // exemptOwnSocket is a net.Dialer.Control. The mark exempts what the socket sends. A strict reverse path filter ignores marks

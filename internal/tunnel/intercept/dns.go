@@ -82,10 +82,10 @@ func (g socketGroup) Close() {
 // It must precede stack.ReadPackets.
 func (s *dnsService) ServeDevice(stack *packetStack) (sockets socketGroup, err error) {
 	own, ownIPv6 := s.options.getDNSAddress(), s.options.getDNSIPv6Address()
-	finders := map[netip.AddrPort]findServerFunc{
-		netip.AddrPortFrom(own, dnsPort):                findNoServer,
-		netip.AddrPortFrom(own, forwardedQueryPort):     s.findRedirectedServer,
-		netip.AddrPortFrom(ownIPv6, forwardedQueryPort): s.findRedirectedServer,
+	finders := map[netip.AddrPort]findServerFunc{netip.AddrPortFrom(own, dnsPort): findNoServer}
+	if s.options.redirectsQueries() {
+		finders[netip.AddrPortFrom(own, forwardedQueryPort)] = s.findRedirectedServer
+		finders[netip.AddrPortFrom(ownIPv6, forwardedQueryPort)] = s.findRedirectedServer
 	}
 	stack.takeDatagram = func(key tunnel.FlowKey, payload []byte) bool {
 		findServer := finders[key.Destination]
@@ -114,9 +114,9 @@ func (s *dnsService) ServeDevice(stack *packetStack) (sockets socketGroup, err e
 	return sockets, nil
 }
 
-// ServeRedirects opens the sockets for this machine's redirected queries, unless options.DNSListen is set.
+// ServeRedirects opens the sockets for this machine's redirected queries, unless there are none.
 func (s *dnsService) ServeRedirects() (socketGroup, redirectPorts, error) {
-	if s.options.DNSListen.IsValid() {
+	if s.options.DNSListen.IsValid() || !s.options.redirectsQueries() {
 		return nil, redirectPorts{}, nil
 	}
 	socket, listener, err := s.serveSockets(":0", s.findRedirectedServer)

@@ -16,6 +16,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 )
 
 const (
@@ -77,6 +78,10 @@ type nameServers struct {
 	validator *validator
 	// prepareSocket, if set, precedes the connect to a server.
 	prepareSocket func(server nameServer, descriptor uintptr)
+	// protectSocket, if set, takes its place, and can fail the query.
+	protectSocket netdial.ControlFunc
+	// deleteFlow, if set, removes the kernel's record of a UDP flow.
+	deleteFlow func(source, destination netip.AddrPort)
 }
 
 // isListed reports whether the system uses server, on any link.
@@ -115,7 +120,7 @@ func (n *nameServers) selectForwarders(name string) []scope {
 }
 
 func (n *nameServers) dial(ctx context.Context, network string, server nameServer) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: forwardTimeout}
+	dialer := net.Dialer{Timeout: forwardTimeout, Control: n.protectSocket}
 	if n.prepareSocket != nil {
 		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 			return socket.Control(func(descriptor uintptr) { n.prepareSocket(server, descriptor) })
@@ -234,10 +239,12 @@ func (n *nameServers) exchangeQuery(ctx context.Context, server nameServer, quer
 	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })()
 	conn := &dns.Conn{Conn: socket}
 	_, isDatagram := socket.(net.PacketConn)
-	if isDatagram {
+	if isDatagram && n.deleteFlow != nil {
 		local := toClientAddress(socket.LocalAddr())
-		deleteUDPFlow(local, server.AddrPort)
-		defer deleteUDPFlow(local, server.AddrPort)
+		n.deleteFlow(local, server.AddrPort)
+		defer n.deleteFlow(local, server.AddrPort)
+	}
+	if isDatagram {
 		// Some servers exceed the size that the query allows.
 		conn.UDPSize = uint16(max(getUDPSize(query.Msg), dns.DefaultMsgSize))
 	}

@@ -3,6 +3,9 @@
 //
 // No DNS query passes uninspected between the first start and Remove: it reaches the tunnel, or else the tunnel's
 // resolver process (RunResolver), or else is refused. See journal/tunnel-resolver.md.
+//
+// The core is portable: it reads and writes a device, and tells a system which routes and DNS settings it needs.
+// linuxSystem sets them itself, and parentSystem asks another process, which then decides how much of that invariant holds.
 package intercept
 
 import (
@@ -24,6 +27,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/names"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 )
 
 const (
@@ -72,6 +76,9 @@ type Options struct {
 	Gateways names.Group
 	// LoadCredentials returns the current credentials, with which a gateway authenticates to the others.
 	LoadCredentials func() (*pki.Credentials, error)
+	// ParentSocket, if set, is the path of a Unix socket at which another process supplies the device and changes the system.
+	// Interface, DNSListen, Exempt, UDPServers, Gateways and ResolverCommand must then have their defaults.
+	ParentSocket string
 	// ResolverCommand is a command line that calls RunResolver. It is empty if a service manager runs that process.
 	ResolverCommand []string
 	Logger          *slog.Logger
@@ -105,6 +112,16 @@ func (o Options) Check() error {
 	}
 	return o.checkExemptions()
 }
+
+func (o Options) checkRangeIsUnused(localSubnets []netip.Prefix) error {
+	if index := slices.IndexFunc(localSubnets, o.Range.Overlaps); index >= 0 {
+		return fmt.Errorf("range=%s overlaps this machine's address=%s: choose another --range", o.Range, localSubnets[index])
+	}
+	return nil
+}
+
+// redirectsQueries reports whether the kernel sends the tunnel the queries for other name servers.
+func (o Options) redirectsQueries() bool { return o.ParentSocket == "" }
 
 func (o Options) getDeviceAddress() netip.Addr { return o.Range.Addr().Next() }
 
@@ -166,6 +183,8 @@ type Tunnel struct {
 	options Options
 	device  device
 	names   *names.Table
+	// protectSocket lets one of the tunnel's own connections bypass the device.
+	protectSocket netdial.ControlFunc
 	// orphans holds the connections that an earlier process left open.
 	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
@@ -220,6 +239,13 @@ func Open(options Options) (*Tunnel, error) {
 	if err := options.Check(); err != nil {
 		return nil, err
 	}
+	if options.ParentSocket != "" {
+		t, err := openWithParent(options)
+		if err != nil {
+			return nil, fmt.Errorf("--tun-socket=%q: %w", options.ParentSocket, err)
+		}
+		return t, nil
+	}
 	device, system, err := openSystem(options)
 	if err != nil {
 		return nil, err
@@ -234,7 +260,7 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		names: openNames(options), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		discoveryRequests: make(chan struct{}, 1), ambiguityWarning: rate.Sometimes{Interval: time.Minute}, orphans: system.ListConnections(),
 	}
-	t.responder.options, t.source = options, t
+	t.responder.options, t.source, t.protectSocket = options, t, t.exemptOwnSocket
 	saved, err := loadServices(options)
 	if err == nil {
 		t.adoptViews(saved.knownViews)

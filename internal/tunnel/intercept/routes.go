@@ -73,6 +73,10 @@ func containsPrefix(prefixes []netip.Prefix, inner netip.Prefix) bool {
 	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Bits() <= inner.Bits() && prefix.Contains(inner.Addr()) })
 }
 
+func hasIPv6Prefix(prefixes []netip.Prefix) bool {
+	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Addr().Is6() })
+}
+
 func containsAnyAddress(prefixes []netip.Prefix, addresses []netip.Addr) bool {
 	return slices.ContainsFunc(addresses, func(ip netip.Addr) bool { return containsAddress(prefixes, ip) })
 }

@@ -117,8 +117,8 @@ func (s *linuxSystem) configureLink() error {
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(localSubnets, s.options.Range.Overlaps); index >= 0 {
-		return fmt.Errorf("range=%s overlaps this machine's address=%s: choose another --range", s.options.Range, localSubnets[index])
+	if err := s.options.checkRangeIsUnused(localSubnets); err != nil {
+		return err
 	}
 	// An earlier run may have had another range.
 	addresses, _ := netlink.AddrList(link, netlink.FAMILY_V4)
@@ -215,7 +215,7 @@ func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) err
 // setFilters sets the device's addresses, the routing rules and the firewall.
 func (s *linuxSystem) setFilters(prefixes []netip.Prefix, exempt []exemption, udpServerPorts []address.PortRange) error {
 	sources := []netip.Addr{s.options.getDeviceAddress()}
-	needsIPv6 := slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Addr().Is6() })
+	needsIPv6 := hasIPv6Prefix(prefixes)
 	if needsIPv6 {
 		sources = append(sources, deviceIPv6Address)
 	}

@@ -10,7 +10,7 @@ import (
 	"runtime"
 )
 
-var errUnsupported = fmt.Errorf("tunnel needs Linux, and this is %s: use proxy, or a Linux gateway", runtime.GOOS)
+var errUnsupported = fmt.Errorf("tunnel needs Linux, and this is %s: use proxy, a Linux gateway, or a parent with --tun-socket", runtime.GOOS)
 
 func openSystem(Options) (device, system, error) { return nil, nil, errUnsupported }
 
@@ -28,8 +28,6 @@ func findOriginalDestination(string, netip.AddrPort, netip.AddrPort) (netip.Addr
 }
 
 func (*dnsService) serveQueryLog(*dnsSocket, uint16) io.Closer { return nil }
-
-func deleteUDPFlow(_, _ netip.AddrPort) {}
 
 func prepareOwnSocket(uintptr, bool) (localPort uint16) { return 0 }
 

@@ -48,7 +48,7 @@ func (r *systemDNS) ListNameServers() nameServers {
 	listed := r.listFileServers()
 	servers := nameServers{
 		forwarders: []scope{listed}, tunnels: upstreams.tunnels, others: upstreams.all,
-		linkIndexes: listLinkIndexes(), prepareSocket: r.prepareSocket,
+		linkIndexes: listLinkIndexes(), prepareSocket: r.prepareSocket, deleteFlow: deleteUDPFlow,
 	}
 	// In place of the fallback servers, the list of systemd-resolved has only the tunnel.
 	usesResolved := slices.ContainsFunc(listed, isResolvedStub) || upstreams.isFallback && r.isResolvedFile()
