@@ -95,6 +95,9 @@ func New(config Config) *Endpoint {
 // Trust returns the endpoint's cluster time and signing keys, which its owner keeps current.
 func (e *Endpoint) Trust() *secure.Trust { return e.trust }
 
+// HasHostedStream reports whether any listener has a stream that has not ended.
+func (e *Endpoint) HasHostedStream() bool { return e.usage.streamCount > 0 }
+
 // CheckShutdown is as in stream.Budget.
 func (e *Endpoint) CheckShutdown() (lingeringCount int, err error) { return e.budget.CheckShutdown() }
 

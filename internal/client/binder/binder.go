@@ -41,6 +41,8 @@ type Binder struct {
 	// startingCount counts the listeners that await the outcome of Listen.
 	startingCount int
 	routerCount   int
+	// addressableCount counts the listeners with isAddressable.
+	addressableCount int
 	// savedTrusts is from the listeners' checkpoints, until restoreTrust has used it or a controller has answered.
 	savedTrusts []*wirev1.TrustCheckpoint
 }
@@ -58,6 +60,11 @@ func New(
 
 // IsHost implements routerselect.Needs.
 func (binder *Binder) IsHost() bool { return binder.listeners.Len() > 0 }
+
+// IsActiveHost implements routerselect.Needs.
+func (binder *Binder) IsActiveHost() bool {
+	return binder.listeners.Len() > binder.addressableCount || binder.endpoint.HasHostedStream()
+}
 
 // HasStartingListener implements routerselect.Needs.
 func (binder *Binder) HasStartingListener() bool { return binder.startingCount > 0 }

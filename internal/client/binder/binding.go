@@ -175,6 +175,7 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 	if statement.Index >= l.index {
 		l.index, l.serviceID = statement.Index, ids.Service(statement.ServiceId)
 		l.endpoint.SetServiceID(l.serviceID)
+		l.setAddressable(statement.HostName != "")
 	}
 	return nil
 }

@@ -73,6 +73,8 @@ type Listener struct {
 	index      uint64
 	serviceID  ids.Service
 	revocation revocation
+	// isAddressable is from the newest bind of endpoint, and is false before the first.
+	isAddressable bool
 	checkpointState
 	// err is the last failure of a bind.
 	err error
@@ -109,12 +111,28 @@ func (l *Listener) createEndpoint() {
 	binder := l.binder
 	credentials := binder.identity.Credentials()
 	l.endpoint = binder.endpoint.Listen(endpoint.ListenerConfig{
-		Service: l.options.Service, Network: l.options.Network, Output: l, Accept: l.options.Accept, HandleRanges: l.saveCheckpoint,
+		Service: l.options.Service, Network: l.options.Network, Output: l, Accept: l.acceptStream, HandleRanges: l.saveCheckpoint,
 	})
 	l.index, l.serviceID = 0, 0
 	l.updateRefusal()
 	l.proof = token.SignListener(credentials.Key, credentials.ClusterID, l.options.Service, l.endpoint.Binding(), l.endpoint.HandshakeKey())
 	binder.listeners.Set(l.endpoint.Binding(), l)
+}
+
+func (l *Listener) acceptStream(now clock.Instant, stream *endpoint.Stream) {
+	if l.isAddressable {
+		l.binder.selector.RecordStream(now)
+	}
+	l.options.Accept(now, stream)
+}
+
+func (l *Listener) setAddressable(isAddressable bool) {
+	if isAddressable && !l.isAddressable {
+		l.binder.addressableCount++
+	} else if !isAddressable && l.isAddressable {
+		l.binder.addressableCount--
+	}
+	l.isAddressable = isAddressable
 }
 
 // Routers returns the sorted names of the routers that offer the listener.
@@ -233,6 +251,7 @@ func (l *Listener) Close(now clock.Instant) {
 // closeEndpoint resets the streams, and makes every router forget the binding.
 func (l *Listener) closeEndpoint(now clock.Instant, cause error) {
 	l.binder.listeners.Delete(l.endpoint.Binding())
+	l.setAddressable(false)
 	l.endpoint.Close(now, cause)
 	for _, b := range l.bindings.CloneValues() {
 		b.withdraw()

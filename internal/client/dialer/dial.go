@@ -113,6 +113,7 @@ func (dialer *Dialer) Dial(now clock.Instant, request DialRequest, done func(*Ch
 		done(nil, err)
 		return func(clock.Instant, error) {}
 	}
+	dialer.selector.RecordStream(now)
 	dialer.selector.RecordDial(request.Service, request.Host, false)
 	d := &dial{DialRequest: request, target: dialer.getOrCreateTarget(targetKey{request.Service, request.Host})}
 	d.done = func(_ clock.Instant, channel *Channel, err error) { done(channel, err) }

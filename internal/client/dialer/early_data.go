@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // Early data that is not idempotent reaches at most one host. An ingress can keep a sealed open and forward it at any
@@ -30,14 +31,16 @@ func (d *dial) hasCurrentOffer() bool {
 
 // shouldResolveFirst reports whether the ingress must answer before it gets exclusive data. If it has failed
 // together with the listener, the dial can then take another of each, and does not end in OUTCOME_UNKNOWN.
-// For a current offer that is done only where the round trip to the ingress is short. See journal/region-loss.md.
+// For a current offer that is done only where the round trip to the ingress is short, or the device has been idle.
+// See journal/region-loss.md.
 func (d *dial) shouldResolveFirst(now clock.Instant) bool {
 	t := d.target
 	ingress := t.dialer.selector.Ingress()
 	hasAlternatives := len(t.offered) > 1 && t.dialer.selector.HasAlternative()
 	isIngressNear := ingress.Latency().Minimum() <= routerselect.MaxLANRoundTrip
-	isIngressUnproven := now.Sub(ingress.ReceivedAt()) > routerselect.OverdueMargin
-	needsAnswer := len(t.offered) > 0 && !d.hasCurrentOffer() || hasAlternatives && isIngressNear && isIngressUnproven
+	silence := now.Sub(ingress.ReceivedAt())
+	isIngressUnproven := silence > protocol.DeviceKeepalive || isIngressNear && silence > routerselect.OverdueMargin
+	needsAnswer := len(t.offered) > 0 && !d.hasCurrentOffer() || hasAlternatives && isIngressUnproven
 	return d.hasExclusiveData() && needsAnswer && t.retry.Err == nil
 }
 

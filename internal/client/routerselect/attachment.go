@@ -152,6 +152,7 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 	if answersNewestPing := requestID != 0 && requestID == a.pingID; answersNewestPing {
 		a.recordBacklog(now)
 		a.pingID, a.replaceAt = 0, 0
+		a.router.natTimeout.recordAnswer(a.silenceBeforePing)
 		// The bound keeps one pause of the router from slowing detection for minutes.
 		sample := min(now.Sub(a.pingedAt), 2*a.detector.Timeout(now))
 		a.scorePing(now, welcome)
@@ -164,12 +165,16 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		a.recoveredAt = now
 		a.router.retry.Err = nil
 		a.router.handshakeCount = 0
+		a.router.natTimeout.recordConnection(now)
 		if !welcome.GetDraining() {
 			a.usedAt = now
 		}
 	}
 	previous := a.welcome
 	a.welcome = welcome
+	if welcome.GetMaxKeepaliveMs() != previous.GetMaxKeepaliveMs() {
+		a.drawIdleInterval()
+	}
 	s.config.HandleEvent(now, WelcomeReceived{Attachment: a, Previous: previous})
 	a.checkStandbySession(now)
 	a.updateSlowness(now)

@@ -244,6 +244,7 @@ func (s *Selector) removeAttachment(now clock.Instant, a *Attachment, cause erro
 	if cause == nil || errors.Is(cause, failure.ErrClosed) {
 		return
 	}
+	r.natTimeout.recordLoss(now, a)
 	s.err = apierror.New(apierror.Unavailable, "router %q at %s: %v", r.Name, r.Address, cause)
 	if errors.Is(cause, errUnsuitable) {
 		s.err = fmt.Errorf("%w: router %q at %s: %w", apierror.Unavailable, r.Name, r.Address, cause)

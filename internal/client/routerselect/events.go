@@ -24,6 +24,8 @@ type Needs interface {
 	// IsHost reports whether the device has a listener, and HasStartingListener whether a caller waits for one.
 	IsHost() bool
 	HasStartingListener() bool
+	// IsActiveHost reports whether a listener has a stream, or is not known to be addressable.
+	IsActiveHost() bool
 	// GetRouterCount returns how many healthy attachments the device should have, apart from a standby.
 	GetRouterCount() int
 	// NeedsSessionNow reports whether a caller waits for something that needs a session.

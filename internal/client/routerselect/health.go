@@ -107,9 +107,7 @@ func (a *Attachment) updateState(now clock.Instant) {
 	s := a.selector
 	previous := a.state
 	a.RecordReceipt(now, a.conn.LastReceived())
-	if keepaliveMs, isWatching := s.selectPingSettings(); keepaliveMs != a.ping.KeepaliveMs || isWatching != a.ping.Watch {
-		a.sendPing(now)
-	}
+	a.announceSettings(now)
 	a.sendDueProbe(now)
 	switch {
 	case a.IsSuspect() && (a.isAwaited || a.CircuitCount+a.BindingCount > 0 && s.PollDeadline(now, a.suspectAt.Add(holdDownInterval))):

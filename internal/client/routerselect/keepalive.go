@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// hostKeepalive replaces protocol.DeviceKeepalive on a connection that carries a binding.
-	hostKeepalive = 2 * time.Second
 	// probeMargin is the least time beyond the round trip that the answer to a ping or a SYN may take.
 	// It can be short, because a device moves only if another router answers first.
 	probeMargin = 100 * time.Millisecond
@@ -40,11 +38,13 @@ type keepalive struct {
 	ping     *wirev1.Ping
 	pingID   uint64
 	pingedAt clock.Instant
+	// silenceBeforePing is for how long the router had not been heard at pingedAt.
+	silenceBeforePing time.Duration
 	// backlogEndsAt is when the router can have read what was sent while its last late ping waited.
 	backlogEndsAt clock.Instant
 	// checksRepaidAt is when the router may again get checkBurst pings.
 	checksRepaidAt clock.Instant
-	// replaceAt is when the connection is replaced, unless the newest ping is answered before. It is 0 except after a sleep.
+	// replaceAt is when the connection is replaced, unless the newest ping is answered before. It is 0 except after a sleep or idleness.
 	replaceAt clock.Instant
 }
 
@@ -77,35 +77,24 @@ func (k *keepalive) IsBacklogged(now clock.Instant) bool {
 	return k.isPingLate(now) || now < k.backlogEndsAt
 }
 
-// selectPingSettings returns the keepalive interval and the subscription to views that each router must know of.
-func (s *Selector) selectPingSettings() (keepaliveMs uint32, isWatching bool) {
-	interval := protocol.DeviceKeepalive
-	if s.needs.IsHost() {
-		interval = hostKeepalive
-	}
-	return uint32(interval.Milliseconds()), s.needs.WatchesViews()
-}
-
-// selectKeepalive returns the longest time for which the router expects to hear nothing.
-func (a *Attachment) selectKeepalive() time.Duration {
-	return time.Duration(a.ping.KeepaliveMs) * time.Millisecond
-}
-
 func (a *Attachment) sendPing(now clock.Instant) {
 	a.recordBacklog(now)
-	a.ping = new(wirev1.Ping)
-	a.ping.KeepaliveMs, a.ping.Watch = a.selector.selectPingSettings()
+	a.ping = &wirev1.Ping{KeepaliveMs: uint32(a.selectKeepalive(now).Milliseconds()), Watch: a.selector.needs.WatchesViews()}
 	a.ping.SavedRootId = uint64(a.selector.needs.GetSavedRootID())
 	if a.lastRequestID == 0 {
 		a.ping.Version = version.Number
 	}
-	a.detectorConfig.IdleInterval = a.selector.DrawDuration(time.Duration(a.ping.KeepaliveMs)*time.Millisecond, 0.9, 1)
+	a.drawIdleInterval()
 	a.lastRequestID++
 	a.pingID = a.lastRequestID
-	a.pingedAt = now
+	a.pingedAt, a.silenceBeforePing = now, now.Sub(a.detector.ReceivedAt())
 	a.checksRepaidAt = max(now, a.checksRepaidAt).Add(checkInterval)
 	a.sendMessage(&wirev1.DeviceMessage{RequestId: a.pingID, Body: &wirev1.DeviceMessage_Ping{Ping: a.ping}})
 	a.scheduleTimer()
+}
+
+func (a *Attachment) drawIdleInterval() {
+	a.detectorConfig.IdleInterval = a.selector.DrawDuration(a.computeKeepalive(), 0.9, 1)
 }
 
 // RequestWelcome pings the router, unless a ping is unanswered.
@@ -158,7 +147,7 @@ func (a *Attachment) RecordReceipt(now, receivedAt clock.Instant) {
 // computePingDeadline returns when a ping is due although the router is heard.
 // Only a ping keeps the beacon fresh and learns of new addresses.
 func (a *Attachment) computePingDeadline() clock.Instant {
-	return a.pingedAt.Add(time.Duration(a.ping.KeepaliveMs)*time.Millisecond + protocol.KeepaliveGrace/3)
+	return a.pingedAt.Add(a.computeKeepalive() + protocol.KeepaliveGrace/3)
 }
 
 // computeCheckDeadline returns when the router's silence is too long for a pending request or for
@@ -188,6 +177,7 @@ func (a *Attachment) handleTimer(now clock.Instant) {
 	a.detector.Grace = a.selector.Timers.Lateness.Grace(now)
 	if a.detector.Check(now) || now >= a.computePingDeadline() {
 		a.sendPing(now)
+		a.selector.alignIdlePings(now)
 	}
 	a.scheduleTimer()
 	if a.detector.State() == liveness.Dead {

@@ -44,6 +44,7 @@ type router struct {
 	attachment *Attachment
 	isPolled   bool
 	retry      reconcile.Retry
+	natTimeout natTimeout
 	// attemptCount counts the attempts since the last TCP connection, and handshakeCount the handshakes since the last Welcome.
 	attemptCount, handshakeCount int
 	// attemptedAt is when the last attempt started, and reachedAt when the router was last known to be reachable.

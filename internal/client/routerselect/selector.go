@@ -73,6 +73,8 @@ type Selector struct {
 	leftAt clock.Instant
 	// wokeAt is the end of the last sleep, or 0.
 	wokeAt clock.Instant
+	// activeUntil is the earliest time at which the device is idle.
+	activeUntil clock.Instant
 	// expectedCount counts the attempts that are likely to succeed soon.
 	expectedCount int
 	// err is the last failure of any router.

@@ -22,7 +22,7 @@ func (s *Selector) HandleWake(now clock.Instant, sleepDuration time.Duration) {
 	}
 	s.wokeAt = now
 	for _, a := range slices.Clone(s.attachments) {
-		if !a.IsReady() || sleepDuration > a.selectKeepalive()+protocol.KeepaliveGrace {
+		if !a.IsReady() || sleepDuration > a.computeKeepalive()+protocol.KeepaliveGrace {
 			a.Disconnect(now, nil)
 			continue
 		}
@@ -39,10 +39,11 @@ func (s *Selector) HandleWake(now clock.Instant, sleepDuration time.Duration) {
 	s.Invalidate(now)
 }
 
-// replaceUnanswered closes the connections that have not answered the ping of HandleWake in time.
+// replaceUnanswered closes the connections that have not answered in time after a sleep or idleness.
 func (s *Selector) replaceUnanswered(now clock.Instant) {
 	for _, a := range slices.Backward(s.attachments) {
 		if a.replaceAt != 0 && s.PollDeadline(now, a.replaceAt) {
+			a.router.natTimeout.recordLoss(now, a)
 			a.Disconnect(now, nil)
 			s.attemptAt = now
 		}

@@ -27,7 +27,7 @@ import (
 
 const (
 	// maxBeaconAge lets a login use the beacon of the last keepalive, and so take one round trip.
-	maxBeaconAge = protocol.DeviceKeepalive + protocol.KeepaliveGrace/2
+	maxBeaconAge = protocol.IdleKeepalive + protocol.KeepaliveGrace/2
 	// maxStaffRetryDelay bounds the backoff of a staff login. Routers end the circuits and binds
 	// of staff who have no session protocol.DeviceKeepalive after an outage.
 	maxStaffRetryDelay = protocol.DeviceKeepalive / 2

@@ -121,7 +121,7 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage,
 	case *wirev1.DeviceMessage_Ping:
 		d.sendLoad(now)
 		d.SetRootID(now, pki.RootID(body.Ping.GetSavedRootId()))
-		d.handlePing(requestID, body.Ping)
+		d.handlePing(now, requestID, body.Ping)
 	case *wirev1.DeviceMessage_Present:
 		// Verification needs 9 KiB of stack, which would double that of each device's reader.
 		stack.RunOnTemporary(func() { d.client.Present(now, body.Present.GetToken()) })
@@ -168,9 +168,12 @@ func (d *Device) handleResolve(now clock.Instant, message *wirev1.DeviceMessage,
 	}
 }
 
-func (d *Device) handlePing(requestID uint64, ping *wirev1.Ping) {
+func (d *Device) handlePing(now clock.Instant, requestID uint64, ping *wirev1.Ping) {
 	if ping.KeepaliveMs != 0 {
-		d.keepalive = min(time.Duration(ping.KeepaliveMs)*time.Millisecond, protocol.DeviceKeepalive)
+		d.keepalive = min(time.Duration(ping.KeepaliveMs)*time.Millisecond, protocol.MaxKeepalive)
+	}
+	if d.host != nil {
+		d.server.egress.SetHostIdle(now, d.host, d.keepalive > protocol.DeviceKeepalive)
 	}
 	if d.version == "" && ping.Version != "" && len(ping.Version) <= maxVersionLength && utf8.ValidString(ping.Version) {
 		d.version = ping.Version

@@ -14,6 +14,8 @@ const (
 	idleProbeInterval    = 2 * time.Second
 	openSpeedup          = 8
 	avoidedProbeInterval = 250 * time.Millisecond
+	// batteryProbeInterval replaces idleProbeInterval for a host that has announced the keepalive of an idle device.
+	batteryProbeInterval = 24 * time.Hour
 	// An open hastens no probe of a host that has sent a frame within minProbedSilence. It is not stalling, and its line may be full.
 	minProbedSilence = 20 * time.Millisecond
 	// roundTripTolerance is the error in a host's round trip that the margins of ingresses and devices cover.
@@ -47,6 +49,8 @@ type hostMonitor struct {
 	// requestID is that of the last probe and its copies.
 	requestID uint64
 	state     probeState
+	// isIdle is from SetHostIdle.
+	isIdle bool
 }
 
 type probeState uint8
@@ -73,6 +77,15 @@ func (e *Egress) startMonitor(now clock.Instant, host *Host) {
 func (e *Egress) scheduleProbe(host *Host, dueAt clock.Instant) {
 	host.monitor.state, host.monitor.dueAt = probeAnswered, dueAt
 	e.Timers.Schedule(&host.monitor.timer, dueAt)
+}
+
+// SetHostIdle says whether host has no stream, and only addressable services. Then only an open causes a probe.
+func (e *Egress) SetHostIdle(now clock.Instant, host *Host, isIdle bool) {
+	monitor := &host.monitor
+	hasWoken := monitor.isIdle && !isIdle
+	if monitor.isIdle = isIdle; hasWoken && monitor.state == probeAnswered && monitor.timer.IsScheduled() {
+		e.scheduleProbe(host, min(monitor.dueAt, now.Add(idleProbeInterval)))
+	}
 }
 
 // hastenProbe follows an open. A probe that is due at once shares that open's write.
@@ -144,7 +157,9 @@ func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol
 		e.announceVerdict(now, host)
 	}
 	interval := idleProbeInterval
-	if monitor.score.NeedsProbes() {
+	if monitor.isIdle {
+		interval = batteryProbeInterval
+	} else if monitor.score.NeedsProbes() {
 		interval = score.ProbeInterval / 2
 	} else if monitor.score.IsAvoided() {
 		interval = avoidedProbeInterval

@@ -95,6 +95,9 @@ func (d *Detector) Receive(at clock.Instant) {
 // Expect causes a probe at deadline unless the peer is heard before then.
 func (d *Detector) Expect(deadline clock.Instant) { d.probeAt = min(d.probeAt, deadline) }
 
+// RecordProbe starts the timeout of a probe that the caller has sent of its own accord, unless one is running.
+func (d *Detector) RecordProbe(now clock.Instant) { d.probedAt = min(d.probedAt, now) }
+
 // Timeout returns how long a probe that is sent at now may stay unanswered.
 func (d *Detector) Timeout(now clock.Instant) time.Duration {
 	return d.Latency.Timeout(d.config.MinMargin) << d.computeShift(now)

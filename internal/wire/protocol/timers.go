@@ -21,8 +21,12 @@ const (
 	// CloseTimeout is the least silence after which a link or control connection is closed.
 	CloseTimeout = 5 * time.Second
 
-	// DeviceKeepalive is the longest time in which a device sends nothing to its router.
+	// DeviceKeepalive is the longest time in which a device with a stream sends nothing to its router.
 	DeviceKeepalive = 10 * time.Second
+	// IdleKeepalive replaces it for a device without one, and keeps a NAT's mapping with a timeout of a minute.
+	IdleKeepalive = 55 * time.Second
+	// MaxKeepalive is the longest that a router grants.
+	MaxKeepalive = 80 * time.Second
 	// DeviceCloseTimeout is how long a device keeps its connection to a silent router. Others are tried long before.
 	DeviceCloseTimeout = 8 * time.Second
 	// KeepaliveGrace is how late a device's keepalive may be before its router disconnects it.

@@ -23,6 +23,8 @@ func TestTimerInequalities(t *testing.T) {
 		{"an idle stream moves before its host gives up a dead ingress", DeviceKeepalive + KeepaliveGrace + IdleMoveTimeout, AuditTimeout},
 		{"an idle stream moves before a live former ingress has its host reset it", IdleMoveTimeout + KeepaliveGrace, ResumeTimeout},
 		{"it does so even if only a keepalive shows the device that it has lost that ingress", DeviceKeepalive + 2*HeartbeatInterval + IdleMoveTimeout, ResumeTimeout},
+		{"an idle device pings within a minute", IdleKeepalive + KeepaliveGrace/3, time.Minute},
+		{"an idle device that has vanished is offline within 90 s", MaxKeepalive + KeepaliveGrace + 2*HeartbeatInterval, 90 * time.Second},
 		{"a host confirms its keys several times before they expire", 4 * KeySetRefreshInterval, KeySetLifetime},
 	} {
 		if inequality.lesser >= inequality.greater {

@@ -623,7 +623,7 @@ func (*EdgeMessage_OfferOutdated) isEdgeMessage_Body() {}
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The router disconnects a device that is silent for this time plus
-	// protocol.KeepaliveGrace. At most, and by default, protocol.DeviceKeepalive.
+	// protocol.KeepaliveGrace. At most Welcome.max_keepalive_ms, and by default protocol.DeviceKeepalive.
 	KeepaliveMs uint32 `protobuf:"varint,1,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
 	// The device's release, in its first Ping.
 	Version string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
@@ -723,6 +723,8 @@ type Welcome struct {
 	DelayMs uint32 `protobuf:"varint,210,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// A timer of the router was late in the last seconds, so it may soon be slow too.
 	IsLate bool `protobuf:"varint,211,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	// The greatest Ping.keepalive_ms that the router grants. v0.4.1 sends 0, and grants protocol.DeviceKeepalive.
+	MaxKeepaliveMs uint32 `protobuf:"varint,135,opt,name=max_keepalive_ms,json=maxKeepaliveMs,proto3" json:"max_keepalive_ms,omitempty"`
 	// The controllers that answer the router.
 	ControllerIds []uint32 `protobuf:"varint,240,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -862,6 +864,13 @@ func (x *Welcome) GetIsLate() bool {
 		return x.IsLate
 	}
 	return false
+}
+
+func (x *Welcome) GetMaxKeepaliveMs() uint32 {
+	if x != nil {
+		return x.MaxKeepaliveMs
+	}
+	return 0
 }
 
 func (x *Welcome) GetControllerIds() []uint32 {
@@ -1842,7 +1851,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\x9a\x05\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xc5\x05\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1862,7 +1871,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"grantIndex\x12.\n" +
 	"\x13has_lost_most_links\x18\x82\x01 \x01(\bR\x10hasLostMostLinks\x12\x1a\n" +
 	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\x12\x18\n" +
-	"\ais_late\x18\xd3\x01 \x01(\bR\x06isLate\x12&\n" +
+	"\ais_late\x18\xd3\x01 \x01(\bR\x06isLate\x12)\n" +
+	"\x10max_keepalive_ms\x18\x87\x01 \x01(\rR\x0emaxKeepaliveMs\x12&\n" +
 	"\x0econtroller_ids\x18\xf0\x01 \x03(\rR\rcontrollerIdsB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +

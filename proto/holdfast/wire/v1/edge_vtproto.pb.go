@@ -367,6 +367,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.HasLostMostLinks = m.HasLostMostLinks
 	r.DelayMs = m.DelayMs
 	r.IsLate = m.IsLate
+	r.MaxKeepaliveMs = m.MaxKeepaliveMs
 	if rhs := m.HasSession; rhs != nil {
 		tmpVal := *rhs
 		r.HasSession = &tmpVal
@@ -1550,6 +1551,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.HasLostMostLinks != that.HasLostMostLinks {
+		return false
+	}
+	if this.MaxKeepaliveMs != that.MaxKeepaliveMs {
 		return false
 	}
 	if this.DelayMs != that.DelayMs {
@@ -2936,6 +2940,13 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.MaxKeepaliveMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxKeepaliveMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HasLostMostLinks {
 		i--
@@ -4481,6 +4492,9 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.HasLostMostLinks {
 		n += 3
+	}
+	if m.MaxKeepaliveMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxKeepaliveMs))
 	}
 	if m.DelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayMs))
@@ -6630,6 +6644,25 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasLostMostLinks = bool(v != 0)
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxKeepaliveMs", wireType)
+			}
+			m.MaxKeepaliveMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxKeepaliveMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
