@@ -7,24 +7,24 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
-// indexGrants runs at each heartbeat, and keeps localBindings only while no controller answers.
-func (s *Server) indexGrants(clock.Instant) {
-	if s.localBindings = nil; s.pool.IsAvailable() || s.DisableTicketCache {
-		return
+// findLocalBindings returns the grants of the service with name. It builds localBindings at most once in a heartbeat interval.
+func (s *Server) findLocalBindings(name string) []ids.Binding {
+	if s.localBindings == nil {
+		s.localBindings = map[string][]ids.Binding{}
+		for binding, retained := range s.grants.All() {
+			service := retained.statement.ServiceName
+			s.localBindings[service] = append(s.localBindings[service], binding)
+		}
 	}
-	s.localBindings = map[string][]ids.Binding{}
-	for binding, retained := range s.grants.All() {
-		name := retained.statement.ServiceName
-		s.localBindings[name] = append(s.localBindings[name], binding)
-	}
+	return s.localBindings[name]
 }
 
 // listLocalListeners builds a ticket from the listeners at this router, if the ingress has none for the service with name and host.
 func (s *Server) listLocalListeners(now clock.Instant, name, host string) {
-	if s.ingress.HasTicket(name, host) || s.pool.IsAvailable() {
+	if s.DisableTicketCache || s.ingress.HasTicket(name, host) || s.pool.IsAvailable() {
 		return
 	}
-	for _, binding := range slices.Sorted(slices.Values(s.localBindings[name])) {
+	for _, binding := range slices.Sorted(slices.Values(s.findLocalBindings(name))) {
 		retained, isRetained := s.grants.Get(binding)
 		if !isRetained || retained.statement.HostName != host {
 			continue

@@ -58,7 +58,7 @@ type Server struct {
 	unreported  ordered.Map[uint64, *Device]
 	reportTimer clock.Timer
 	grants      *fairtable.Table[ids.Identity, ids.Binding, retainedGrant]
-	// localBindings holds the keys of grants by the name of their service.
+	// localBindings holds the keys of grants by the name of their service, or is nil.
 	localBindings map[string][]ids.Binding
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
@@ -71,7 +71,7 @@ func NewServer(environment *machine.Environment, pool *controllers.Pool, links *
 	s.pool.RunAtHeartbeat(s.sweepDevices)
 	s.grants = fairtable.New[ids.Identity, ids.Binding, retainedGrant](egress.MaxTerminatorCount)
 	s.pool.RunAtHeartbeat(s.sweepGrants)
-	s.pool.RunAtHeartbeat(s.indexGrants)
+	s.pool.RunAtHeartbeat(func(clock.Instant) { s.localBindings = nil })
 	return s
 }
 
