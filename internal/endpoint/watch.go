@@ -1,17 +1,22 @@
 package endpoint
 
-import "syscall"
+import (
+	"syscall"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+)
 
 // watchers is what a Conn informs of changes, beside its blocked calls. Either may be nil.
 type watchers struct {
 	done         chan struct{}
 	isDoneClosed bool
-	notify       func(isReset bool)
+	notify       func(batch *transport.Batch, isReset bool)
 }
 
 // Watch lets a reader wait without a goroutine. It calls notify whenever TryRead may have a result, also at once, and
 // whenever a reset is in effect. notify runs under the Driver's lock, so it must neither block nor call the Conn.
-func (c *Conn) Watch(notify func(isReset bool)) {
+// It may defer a task to batch, which may be nil.
+func (c *Conn) Watch(notify func(batch *transport.Batch, isReset bool)) {
 	c.updateWatchers(func(w *watchers) { w.notify = notify })
 }
 
@@ -47,7 +52,7 @@ func (c *Conn) notifyWatchers() {
 		close(w.done)
 	}
 	if w.notify != nil {
-		w.notify(isReset)
+		w.notify(c.driver.GetHolderBatch(), isReset)
 	}
 	if c.isClosed && c.stream.HasEnded() {
 		// A listener retains an ended stream, which must not retain its reader.
@@ -55,16 +60,43 @@ func (c *Conn) notifyWatchers() {
 	}
 }
 
-// TryRead is Read that returns syscall.EAGAIN in place of blocking. buffer must not be empty.
-func (c *Conn) TryRead(buffer []byte) (int, error) {
+// TryRead is Read that returns syscall.EAGAIN in place of blocking. buffer must not be empty. Unless batch is nil, the caller must flush it.
+func (c *Conn) TryRead(batch *transport.Batch, buffer []byte) (int, error) {
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	var isReadable bool
-	if err := c.waitUntil(reading, func() bool { isReadable = c.isReadable(); return true }); err != nil {
+	c.driver.UseBatch(batch)
+	if err := c.checkUsable(reading); err != nil {
 		return 0, err
 	}
-	if !isReadable {
+	if !c.isReadable() {
 		return 0, syscall.EAGAIN
 	}
 	return c.stream.Read(c.driver.Now(), buffer)
+}
+
+// TryWrite is Write that returns syscall.EAGAIN, and the size that it has queued, in place of blocking. batch is as in TryRead.
+func (c *Conn) TryWrite(batch *transport.Batch, data []byte) (int, error) {
+	if !c.writeMutex.TryLock() {
+		return 0, syscall.EAGAIN
+	}
+	defer c.writeMutex.Unlock()
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	c.driver.UseBatch(batch)
+	if err := c.checkUsable(writing); err != nil {
+		return 0, err
+	}
+	if c.isSuspended() {
+		return 0, syscall.EAGAIN
+	}
+	size, err := c.stream.Write(c.driver.Now(), data)
+	if err == nil && size < len(data) {
+		err = syscall.EAGAIN
+	}
+	return size, err
+}
+
+// checkUsable fails if the Conn is closed, or the deadline of direction has passed.
+func (c *Conn) checkUsable(direction operation) error {
+	return c.waitUntil(direction, func() bool { return true })
 }

@@ -20,6 +20,7 @@ import (
 	proxyproto "github.com/pires/go-proxyproto"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // fakeConn is one end of a net.Pipe, which keeps the boundaries of writes.
@@ -37,14 +38,14 @@ func (c *fakeConn) PeerAttributes() []string { return []string{"scanner", "site-
 func (c *fakeConn) Done() <-chan struct{}    { return c.reset }
 func (c *fakeConn) Confirm() error           { return c.Reject(nil) }
 
-func (c *fakeConn) Watch(notify func(isReset bool)) { watchReset(c.reset, notify) }
+func (c *fakeConn) Watch(notify func(*transport.Batch, bool)) { watchReset(c.reset, notify) }
 
 // watchReset is Watch for a connection whose reads block. reset may be nil.
-func watchReset(reset <-chan struct{}, notify func(isReset bool)) {
-	if notify(false); reset != nil {
+func watchReset(reset <-chan struct{}, notify func(*transport.Batch, bool)) {
+	if notify(nil, false); reset != nil {
 		go func() {
 			<-reset
-			notify(true)
+			notify(nil, true)
 		}()
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 const (
@@ -22,9 +24,22 @@ var (
 	largeBufferCount atomic.Int64
 )
 
-// tryReader is a connection whose TryRead returns syscall.EAGAIN where Read would block.
-type tryReader interface {
-	TryRead(buffer []byte) (int, error)
+// These calls return syscall.EAGAIN where Read and Write would block. batch takes the frames that they send, or is nil.
+type (
+	tryReader interface {
+		TryRead(batch *transport.Batch, buffer []byte) (int, error)
+	}
+	tryWriter interface {
+		TryWrite(batch *transport.Batch, data []byte) (int, error)
+	}
+)
+
+// TryWrite is conn.Write that returns syscall.EAGAIN, and the size that it has written, in place of blocking. Unless batch is nil, the caller must flush it.
+func TryWrite(batch *transport.Batch, conn net.Conn, data []byte) (int, error) {
+	if destination, canTry := conn.(tryWriter); canTry {
+		return destination.TryWrite(batch, data)
+	}
+	return tryWriteSocket(conn, data)
 }
 
 // readBuffer reads from a connection and, where the connection allows it, holds no memory while it waits.
@@ -38,17 +53,17 @@ type readBuffer struct {
 }
 
 // read returns data that is valid until the next call.
-func (b *readBuffer) read(conn net.Conn) ([]byte, error) {
+func (b *readBuffer) read(batch *transport.Batch, conn net.Conn) ([]byte, error) {
 	b.release()
 	if data, isSocket, err := b.readSocket(conn); isSocket {
 		return data, err
 	}
-	read := conn.Read
-	if source, canTry := conn.(tryReader); canTry && b.isNonBlocking {
-		read = source.TryRead
-	}
 	buffer := b.acquire()
-	byteCount, err := read(buffer)
+	if source, canTry := conn.(tryReader); canTry && b.isNonBlocking {
+		byteCount, err := source.TryRead(batch, buffer)
+		return buffer[:byteCount], err
+	}
+	byteCount, err := conn.Read(buffer)
 	return buffer[:byteCount], err
 }
 

@@ -8,25 +8,39 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/system/resources"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
-// WatchDatagrams calls handle with each datagram of conn, and handleError with each failure until that returns true. A clean end is a nil error.
-// The payload is valid during the call only. WatchDatagrams does not block.
-func WatchDatagrams(conn net.Conn, handle func(payload []byte), handleError func(err error) (isDone bool)) {
+// DatagramHandler takes the input of one connection, in order. A payload is valid during the call only.
+type DatagramHandler struct {
+	// TryHandle, if set, gets each datagram first, and never blocks. Handle gets those for which it returns false.
+	TryHandle func(batch *transport.Batch, payload []byte) (isHandled bool)
+	Handle    func(payload []byte)
+	// HandleError gets each failure until it returns true. A clean end is a nil error.
+	HandleError func(err error) (isDone bool)
+}
+
+// WatchDatagrams passes the input of conn to handler. It does not block.
+func WatchDatagrams(conn net.Conn, handler DatagramHandler) {
 	_, isSocket := conn.(*net.UDPConn)
 	input := &reader{conn: conn, handle: func(payload []byte, err error) (isDone bool) {
 		switch {
 		case err == nil:
-			handle(payload)
+			handler.Handle(payload)
 		case isSocket && isTransientICMPError(err):
 			clearErrorQueue(conn)
 		case errors.Is(err, io.EOF), errors.Is(err, net.ErrClosed):
-			return handleError(nil)
+			return handler.HandleError(nil)
 		default:
-			return handleError(err)
+			return handler.HandleError(err)
 		}
 		return false
 	}}
+	if handler.TryHandle != nil {
+		input.tryHandle = func(batch *transport.Batch, payload []byte) ([]byte, bool) {
+			return payload, handler.TryHandle(batch, payload)
+		}
+	}
 	// The reader gets to each reset, because no datagram blocks it for long.
 	input.watch(func() {})
 	input.start()
@@ -96,12 +110,17 @@ func (t *flowTable) evict() bool {
 	return didEvict
 }
 
-// touch records a datagram on the socket of flow, and reports false if the flow must leave that port.
+// touch records a datagram on the socket of flow, and reports false if the flow must leave that port. It may wait for the disk.
 func (t *flowTable) touch(flow *datagramFlow, socket net.Conn) (canKeepPort bool) {
+	return t.tryTouch(flow, socket) || t.ports.touch(socket) && t.reservedPorts.touch(socket)
+}
+
+// tryTouch is touch that reports false in place of waiting.
+func (t *flowTable) tryTouch(flow *datagramFlow, socket net.Conn) bool {
 	t.mutex.Lock()
 	t.flows.Touch(flow)
 	t.mutex.Unlock()
-	return t.ports.touch(socket) && t.reservedPorts.touch(socket)
+	return t.ports.markUsed(socket) == nil && t.reservedPorts.markUsed(socket) == nil
 }
 
 func (t *flowTable) remove(flow *datagramFlow) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // closedUpload is an overlay connection whose data has all arrived, and whose peer accepts no more.
@@ -24,12 +25,12 @@ type closedUpload struct {
 	reset chan struct{}
 }
 
-func (c *closedUpload) Read(buffer []byte) (int, error)  { return c.data.Read(buffer) }
-func (c *closedUpload) Write([]byte) (int, error)        { return 0, c.Err() }
-func (c *closedUpload) SetWriteDeadline(time.Time) error { return nil }
-func (c *closedUpload) Close() error                     { return nil }
-func (c *closedUpload) Watch(notify func(isReset bool))  { watchReset(c.reset, notify) }
-func (c *closedUpload) Err() error                       { return syscall.EPIPE }
+func (c *closedUpload) Read(buffer []byte) (int, error)           { return c.data.Read(buffer) }
+func (c *closedUpload) Write([]byte) (int, error)                 { return 0, c.Err() }
+func (c *closedUpload) SetWriteDeadline(time.Time) error          { return nil }
+func (c *closedUpload) Close() error                              { return nil }
+func (c *closedUpload) Watch(notify func(*transport.Batch, bool)) { watchReset(c.reset, notify) }
+func (c *closedUpload) Err() error                                { return syscall.EPIPE }
 
 // connectServer returns both ends of a connection that a Backend has dialed.
 func connectServer(t *testing.T) (socket net.Conn, server *net.TCPConn) {

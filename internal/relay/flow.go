@@ -17,6 +17,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/system/resources"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 const (
@@ -250,19 +251,29 @@ func (f *datagramFlow) start(done func(err error)) {
 	f.endDirection = func(err error) { endDirection(&replyError, err) }
 	f.watchReplies(f.getSocket())
 	f.mutex.Unlock()
-	WatchDatagrams(f.client, f.send, func(err error) (isDone bool) {
+	WatchDatagrams(f.client, DatagramHandler{TryHandle: f.trySend, Handle: f.send, HandleError: func(err error) (isDone bool) {
 		f.close()
 		endDirection(&clientError, err)
 		return true
-	})
+	}})
 }
 
 // watchReplies relays the datagrams of socket until that is closed.
 func (f *datagramFlow) watchReplies(socket net.Conn) {
-	WatchDatagrams(socket, func(payload []byte) {
-		f.recordReply(socket)
-		_, _ = f.client.Write(payload)
-	}, func(err error) (isDone bool) { return f.handleReplyError(socket, err) })
+	WatchDatagrams(socket, DatagramHandler{
+		TryHandle: func(batch *transport.Batch, payload []byte) bool {
+			if !f.tryRecordReply(socket) {
+				return false
+			}
+			_, err := TryWrite(batch, f.client, payload)
+			return !errors.Is(err, syscall.EAGAIN)
+		},
+		Handle: func(payload []byte) {
+			f.recordReply(socket)
+			_, _ = f.client.Write(payload)
+		},
+		HandleError: func(err error) (isDone bool) { return f.handleReplyError(socket, err) },
+	})
 }
 
 // handleReplyError ends the flow if socket is its present one, unless err is an ICMP error. err is nil once socket is closed.
@@ -297,10 +308,7 @@ func (f *datagramFlow) recordReply(socket net.Conn) {
 	if socket != f.getSocket() {
 		return
 	}
-	if !f.unansweredSince.IsZero() {
-		f.backend.servers.recordVerdict(f.server, verdictReplied)
-	}
-	f.attempt, f.unreachable = attempt{server: f.server, header: f.header, hasReplied: true}, nil
+	f.markAnswered()
 	f.keepLease()
 	if origin := f.origin; origin != nil {
 		f.closeOrigin()
@@ -308,6 +316,31 @@ func (f *datagramFlow) recordReply(socket net.Conn) {
 			f.write(payload)
 		}
 	}
+}
+
+// tryRecordReply is recordReply that reports false where that may block.
+func (f *datagramFlow) tryRecordReply(socket net.Conn) bool {
+	if !f.mutex.TryLock() {
+		return false
+	}
+	defer f.mutex.Unlock()
+	if socket != f.getSocket() || !f.tryKeepLease() {
+		return false
+	}
+	f.markAnswered()
+	return true
+}
+
+func (f *datagramFlow) markAnswered() {
+	if !f.unansweredSince.IsZero() {
+		f.backend.servers.recordVerdict(f.server, verdictReplied)
+	}
+	f.attempt, f.unreachable = attempt{server: f.server, header: f.header, hasReplied: true}, nil
+}
+
+// tryKeepLease reports false where keepLease may block, and during a trial.
+func (f *datagramFlow) tryKeepLease() bool {
+	return f.origin == nil && f.backend.flows.tryTouch(f, f.getSocket())
 }
 
 // keepLease records a datagram. It moves the flow to another port if the present one can no longer be recorded.
@@ -338,24 +371,59 @@ func (f *datagramFlow) send(payload []byte) {
 	f.write(payload)
 }
 
+// trySend is send that reports false where that may block.
+func (f *datagramFlow) trySend(_ *transport.Batch, payload []byte) (isHandled bool) {
+	if !f.mutex.TryLock() {
+		return false
+	}
+	err := error(syscall.EAGAIN)
+	if f.ctx.Err() == nil && f.isServerTrusted(f.reviewName()) && f.tryKeepLease() {
+		_, err = TryWrite(nil, f.getSocket(), f.prependHeader(payload))
+	}
+	switch {
+	case err == nil:
+		f.recordSent(payload)
+	case !errors.Is(err, syscall.EAGAIN):
+		// The socket reports an ICMP error only once. The mutex keeps later datagrams behind this one.
+		go func(payload []byte) {
+			defer f.mutex.Unlock()
+			if f.handleWriteError(err) {
+				f.write(payload)
+			}
+		}(bytes.Clone(payload))
+		return true
+	}
+	f.mutex.Unlock()
+	return err == nil
+}
+
 // write sends payload once. A pending ICMP error fails one write without sending its datagram, which is then repeated.
 func (f *datagramFlow) write(payload []byte) {
 	for range len(f.servers) + 2 {
-		datagram := payload
-		if len(f.header) > 0 {
-			datagram = slices.Concat(f.header, payload)
-		}
-		_, err := f.getSocket().Write(datagram)
+		_, err := f.getSocket().Write(f.prependHeader(payload))
 		if err == nil {
 			f.recordSent(payload)
 			return
 		}
-		if isTransientICMPError(err) {
-			clearErrorQueue(f.getSocket())
-		} else if !f.handleICMPError(err) {
+		if !f.handleWriteError(err) {
 			return
 		}
 	}
+}
+
+func (f *datagramFlow) handleWriteError(err error) (shouldRepeat bool) {
+	if isTransientICMPError(err) {
+		clearErrorQueue(f.getSocket())
+		return true
+	}
+	return f.handleICMPError(err)
+}
+
+func (f *datagramFlow) prependHeader(payload []byte) []byte {
+	if len(f.header) == 0 {
+		return payload
+	}
+	return slices.Concat(f.header, payload)
 }
 
 func (f *datagramFlow) recordSent(payload []byte) {

@@ -50,28 +50,37 @@ func (f *datagramFlow) listOtherServers() []netip.AddrPort {
 // reviewSilence may move the flow before it sends payload. Silence alone proves nothing, because some servers
 // only receive. So a flow leaves a silent server only if its name has lost that address, or a client repeats a request.
 func (f *datagramFlow) reviewSilence(payload []byte) {
-	var silence time.Duration
-	if !f.unansweredSince.IsZero() {
-		silence = time.Since(f.unansweredSince)
-	}
-	if f.servers != nil && min(silence, time.Since(f.resolvedAt)) >= silenceLimit {
-		f.resolvedAt = time.Now()
-		go f.resolveAgain()
-	}
-	history := f.backend.servers
+	silence, history := f.reviewName(), f.backend.servers
 	switch {
 	case f.origin != nil:
 		if silence >= minRepeatDelay {
 			history.recordVerdict(f.server, verdictSilent)
 			f.continueTrial()
 		}
-	case len(f.servers) < 2 || f.hasReplied && silence < silenceLimit:
+	case f.isServerTrusted(silence):
 	case history.recordRequest(f.caller, f.server, payload) && history.getVerdict(f.server) != verdictSilent:
 		history.recordVerdict(f.server, verdictSilent)
 		if f.origin = (&trialOrigin{socket: f.getSocket(), attempt: f.attempt}); !f.connectUntried() {
 			f.origin = nil
 		}
 	}
+}
+
+// reviewName returns for how long the flow has sent without a reply, and resolves its target's name again if that is long.
+func (f *datagramFlow) reviewName() (silence time.Duration) {
+	if !f.unansweredSince.IsZero() {
+		silence = time.Since(f.unansweredSince)
+	}
+	if f.servers != nil && silence >= silenceLimit && time.Since(f.resolvedAt) >= silenceLimit {
+		f.resolvedAt = time.Now()
+		go f.resolveAgain()
+	}
+	return silence
+}
+
+// isServerTrusted reports whether even a repeated request would start no trial.
+func (f *datagramFlow) isServerTrusted(silence time.Duration) bool {
+	return len(f.servers) < 2 || f.hasReplied && silence < silenceLimit
 }
 
 // connectUntried moves the flow to a server that has not failed, and reports false if there is none.

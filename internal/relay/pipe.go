@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // drainTimeout bounds each write of the incomplete data that a connection sent before it was reset.
@@ -23,6 +25,9 @@ const maxDiscardedSize = 16 << 20
 
 // watchDelay is how long a connect or a pipe runs before it acts on its client's reset. Most end sooner.
 const watchDelay = 100 * time.Millisecond
+
+// maxInlineSize bounds a read that is written on the goroutine that has found it.
+const maxInlineSize = 16 << 10
 
 // KeepAlive detects a vanished TCP peer after 25 s.
 var KeepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3}
@@ -72,7 +77,7 @@ func (p *pipe) start(done func(err error)) {
 	p.first.input.watch(p.first.reportReset)
 	p.second.input.watch(p.second.reportReset)
 	p.second.input.start()
-	p.first.input.run()
+	p.first.input.run(nil)
 }
 
 func (p *pipe) abort() {
@@ -186,6 +191,7 @@ type endpoint struct {
 func (e *endpoint) attach(owner *pipe, conn net.Conn, other *endpoint) {
 	e.pipe, e.conn, e.other = owner, conn, other
 	e.input.conn, e.input.buffer.isStream = conn, true
+	e.input.tryHandle = e.tryCopyInput
 	e.input.handle = func(data []byte, err error) (isDone bool) {
 		if e.copyError == nil {
 			isDone = e.copyInput(data, err)
@@ -197,6 +203,18 @@ func (e *endpoint) attach(owner *pipe, conn net.Conn, other *endpoint) {
 		}
 		return isDone
 	}
+}
+
+// tryCopyInput leaves bulk data to the reader's own goroutine, so that another processor can prepare the next.
+func (e *endpoint) tryCopyInput(batch *transport.Batch, data []byte) (rest []byte, isHandled bool) {
+	destination := e.other
+	isSmall := 0 < len(data) && len(data) <= maxInlineSize
+	if !isSmall || e.copyError != nil || !destination.writeMutex.TryLock() {
+		return data, false
+	}
+	defer destination.writeMutex.Unlock()
+	size, err := destination.writeLocked(data, func(data []byte) (int, error) { return TryWrite(batch, destination.conn, data) })
+	return data[size:], err == nil
 }
 
 // copyInput takes the result of a read. It does not abort after a write error, because
@@ -322,25 +340,37 @@ func (e *endpoint) startDraining() {
 
 func (e *endpoint) write(data []byte) error {
 	e.hasUnwrittenData.Store(true)
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	_, err := e.writeLocked(data, e.conn.Write)
+	return err
+}
+
+// writeLocked takes conn.Write, or a form of it that may return syscall.EAGAIN. It repeats an earlier failure, which a socket reports only once.
+func (e *endpoint) writeLocked(data []byte, write func(data []byte) (int, error)) (int, error) {
+	if e.writeError != nil {
+		return 0, e.writeError
+	}
+	e.hasUnwrittenData.Store(true)
 	if touch := e.pipe.touch; touch != nil {
 		touch()
 	}
 	if e.isDraining.Load() {
 		e.startDraining()
 	}
-	e.writeMutex.Lock()
-	defer e.writeMutex.Unlock()
 	// The first check is for a Write that blocks, and the second for the data that it leaves in the queue.
 	e.requestCheck()
 	e.writeSequence.Add(1)
-	size, err := e.conn.Write(data)
+	size, err := write(data)
 	e.writtenSize.Add(uint64(size))
-	e.writeError = err
+	if !errors.Is(err, syscall.EAGAIN) {
+		e.writeError = err
+	}
 	e.writeSequence.Add(1)
-	e.hasUnwrittenData.Store(e.writeError != nil)
+	e.hasUnwrittenData.Store(err != nil)
 	e.requestCheck()
 	e.discardedSize.Store(0)
-	return e.writeError
+	return size, err
 }
 
 // close requires that both directions have ended.

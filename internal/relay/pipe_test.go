@@ -109,7 +109,7 @@ func copyAfterFailedWrite(socket, destination net.Conn, data []byte) error {
 	p.monitor.stop()
 	for p.first.write(data) == nil {
 	}
-	p.first.input.run()
+	p.first.input.run(nil)
 	return p.first.copyError
 }
 

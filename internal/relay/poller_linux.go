@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // poller reports the input of sockets from one goroutine. It is an edge-triggered epoll set, which the runtime polls as one file.
@@ -22,14 +24,14 @@ type poller struct {
 // socketWatch is one socket of the poller. The kernel removes the socket from the set when it is closed.
 type socketWatch struct {
 	descriptor int32
-	notify     func()
+	notify     func(batch *transport.Batch)
 }
 
 var processPoller = poller{descriptor: -1, watches: map[int32]*socketWatch{}}
 
-// watchSocket calls notify whenever a read of conn may have a result, also at once. notify must not block.
+// watchSocket calls notify whenever a read of conn may have a result, also at once. notify is as in watchable.
 // Only closeConn reports a close. It returns nil if conn is no open socket, or the system has no room for a watch.
-func watchSocket(conn net.Conn, notify func()) (watch *socketWatch) {
+func watchSocket(conn net.Conn, notify func(batch *transport.Batch)) (watch *socketWatch) {
 	p := &processPoller
 	controlSocket(conn, func(descriptor int) {
 		watch = &socketWatch{int32(descriptor), notify}
@@ -39,7 +41,7 @@ func watchSocket(conn net.Conn, notify func()) (watch *socketWatch) {
 		p.mutex.Unlock()
 		if previous != nil {
 			// Its socket was closed, and closeConn would now find only this one.
-			previous.notify()
+			previous.notify(nil)
 		}
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: watch.descriptor}
 		if unix.EpollCtl(set, unix.EPOLL_CTL_ADD, descriptor, &event) != nil {
@@ -68,16 +70,16 @@ func closeConn(conn net.Conn) {
 	closed := -1
 	controlSocket(conn, func(descriptor int) { closed = descriptor })
 	if conn.Close(); closed >= 0 {
-		processPoller.notifyWatch(int32(closed))
+		processPoller.notifyWatch(nil, int32(closed))
 	}
 }
 
-func (p *poller) notifyWatch(descriptor int32) {
+func (p *poller) notifyWatch(batch *transport.Batch, descriptor int32) {
 	p.mutex.Lock()
 	watch := p.watches[descriptor]
 	p.mutex.Unlock()
 	if watch != nil {
-		watch.notify()
+		watch.notify(batch)
 	}
 }
 
@@ -105,7 +107,7 @@ func (p *poller) getOrCreateSet() (descriptor int) {
 
 // dispatchEvents never returns.
 func (p *poller) dispatchEvents(set syscall.RawConn) {
-	events := make([]unix.EpollEvent, 256)
+	events, batch := make([]unix.EpollEvent, 256), new(transport.Batch)
 	_ = set.Read(func(descriptor uintptr) (isDone bool) {
 		for {
 			// The call has no timeout. An ordinary one would wake the runtime's monitor thread.
@@ -114,8 +116,9 @@ func (p *poller) dispatchEvents(set syscall.RawConn) {
 				return false
 			}
 			for _, event := range events[:count] {
-				p.notifyWatch(event.Fd)
+				p.notifyWatch(batch, event.Fd)
 			}
+			batch.Flush()
 			if int(count) < len(events) {
 				return false
 			}

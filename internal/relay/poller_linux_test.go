@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -71,11 +72,36 @@ func TestReaderOfClosedSocketEndsWhenItsDescriptorIsReused(t *testing.T) {
 	for range 200 {
 		socket := mustSucceed(net.Dial("udp", "127.0.0.1:9"))
 		ended.Add(1)
-		WatchDatagrams(socket, func([]byte) {}, func(error) bool {
+		WatchDatagrams(socket, DatagramHandler{HandleError: func(error) bool {
 			ended.Done()
 			return true
-		})
+		}})
 		go closeConn(socket)
 	}
 	ended.Wait()
+}
+
+// Small messages are written by the poller itself, which must hand each blocked one to a goroutine.
+func TestBlockedPipeDelaysNoOtherAndKeepsItsOrder(t *testing.T) {
+	startRelay := func() (client, server *net.TCPConn) {
+		incoming, client := connectServer(t)
+		outgoing, server := connectServer(t)
+		_, _ = outgoing.(*net.TCPConn).SetWriteBuffer(16<<10), server.SetReadBuffer(16<<10)
+		StartPipe(t.Context(), incoming, outgoing, nil, func(error) {})
+		return client, server
+	}
+	blockedClient, blockedServer := startRelay()
+	client, server := startRelay()
+	var sent []byte
+	for index := range 200 {
+		message := bytes.Repeat([]byte{byte(index)}, 1001)
+		sent = append(sent, message...)
+		mustSucceed(blockedClient.Write(message))
+		mustSucceed(client.Write([]byte("ping")))
+		mustSucceed(io.ReadFull(server, make([]byte, 4)))
+	}
+	mustSucceed(0, blockedClient.CloseWrite())
+	if received := mustSucceed(io.ReadAll(blockedServer)); !bytes.Equal(received, sent) {
+		t.Errorf("received_size=%d, expected the %d bytes that were sent", len(received), len(sent))
+	}
 }

@@ -198,20 +198,26 @@ func (p *portLeases) remove(lease *portLease) {
 	}
 }
 
-// touch records a datagram of socket. It reports false if the lease's file no longer covers that datagram.
-func (p *portLeases) touch(socket net.Conn) (isRecorded bool) {
-	now := time.Now()
+// markUsed records a datagram of socket in memory, and returns its lease if that is due for renewal in its file.
+func (p *portLeases) markUsed(socket net.Conn) (due *portLease) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	lease := p.bySocket[socket]
 	if lease == nil {
-		p.mutex.Unlock()
-		return true
+		return nil
 	}
-	lease.usedAt = now
+	lease.usedAt = time.Now()
 	p.byServer[lease.server].byCaller[lease.caller].MoveToBack(lease.element)
-	isDue := lease.file != nil && now.Sub(lease.recordedAt) >= portRefreshInterval
-	p.mutex.Unlock()
-	if !isDue {
+	if lease.file == nil || lease.usedAt.Sub(lease.recordedAt) < portRefreshInterval {
+		return nil
+	}
+	return lease
+}
+
+// touch records a datagram of socket. It reports false if the lease's file no longer covers that datagram.
+func (p *portLeases) touch(socket net.Conn) (isRecorded bool) {
+	now, lease := time.Now(), p.markUsed(socket)
+	if lease == nil {
 		return true
 	}
 	if isRecorded, _ = p.claimPort(lease); isRecorded {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"syscall"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 type socketHandle = int
@@ -29,7 +31,7 @@ func (b *readBuffer) readSocket(conn net.Conn) (data []byte, isSocket bool, err 
 	var readError error
 	err = rawConn.Read(func(descriptor uintptr) (isDone bool) {
 		for readError = syscall.EINTR; errors.Is(readError, syscall.EINTR); {
-			byteCount, readError = syscall.Read(int(descriptor), b.acquire())
+			byteCount, readError = transport.ReadSocket(int(descriptor), b.acquire())
 		}
 		if errors.Is(readError, syscall.EAGAIN) {
 			b.release()
@@ -48,6 +50,32 @@ func (b *readBuffer) readSocket(conn net.Conn) (data []byte, isSocket bool, err 
 		return nil, true, io.EOF
 	}
 	return (*b.data)[:byteCount], true, nil
+}
+
+// tryWriteSocket is TryWrite. It returns syscall.EAGAIN if conn is no socket.
+func tryWriteSocket(conn net.Conn, data []byte) (size int, err error) {
+	socket, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return 0, syscall.EAGAIN
+	}
+	rawConn, err := socket.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var writeError error
+	err = rawConn.Write(func(descriptor uintptr) (isDone bool) {
+		size, writeError = transport.WriteSocket(int(descriptor), data)
+		return true
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case writeError == nil && size == len(data):
+		return size, nil
+	case writeError == nil, errors.Is(writeError, syscall.EAGAIN), errors.Is(writeError, syscall.EINTR):
+		return max(size, 0), syscall.EAGAIN
+	}
+	return 0, os.NewSyscallError("write", writeError)
 }
 
 func isDisconnectedSocket(conn net.Conn) bool {

@@ -18,6 +18,9 @@ func (*readBuffer) readSocket(net.Conn) (data []byte, isSocket bool, err error) 
 	return nil, false, nil
 }
 
+// tryWriteSocket declines, because Go's sockets have no call that does not block.
+func tryWriteSocket(net.Conn, []byte) (int, error) { return 0, syscall.EAGAIN }
+
 // isDisconnectedSocket returns false, because Windows reports a reset to every later call.
 func isDisconnectedSocket(net.Conn) bool { return false }
 

@@ -13,10 +13,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
-// socketBufferSize is requested for a UDP socket that many flows share.
-const socketBufferSize = 4 << 20
+const (
+	// socketBufferSize is requested for a UDP socket that many flows share.
+	socketBufferSize = 4 << 20
+	// These bound a datagram and its control messages.
+	maxPayloadSize, maxControlSize = 64 << 10, 256
+)
 
 // ForwardDatagrams gives each sender to socket its own flow to service, until ctx ends or the socket is closed.
 // A reply comes from the local address that its flow was sent to, which a connected client requires.
@@ -37,21 +42,26 @@ func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, service string, 
 				_, _ = socket.WriteToUDPAddrPort(payload, key.Source)
 			}
 		},
+		TryReply: func(key FlowKey, payload []byte) bool {
+			return trySendDatagram(socket, payload, encodeSource(key.Destination.Addr()), key.Source)
+		},
 		Logger: logger,
 	}
 	limiter := rate.Sometimes{Interval: 10 * time.Second}
-	buffer, control := make([]byte, 64<<10), make([]byte, 256)
+	receiver, batch := newDatagramReceiver(socket), new(transport.Batch)
+	send := func(source netip.AddrPort, control, payload []byte) {
+		flows.sendBatched(ctx, batch, FlowKey{Source: source, Destination: netip.AddrPortFrom(parseDestination(control), 0)}, payload)
+	}
 	for {
-		byteCount, controlSize, _, source, err := socket.ReadMsgUDPAddrPort(buffer, control)
+		err := receiver.receiveBatch(send)
+		batch.Flush()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}
 		if err != nil {
 			limiter.Do(func() { logger.Error("cannot receive datagrams", "error", err) })
 			time.Sleep(socketRetryDelay)
-			continue
 		}
-		flows.Send(ctx, FlowKey{Source: source, Destination: netip.AddrPortFrom(parseDestination(control[:controlSize]), 0)}, buffer[:byteCount])
 	}
 }
 

@@ -9,12 +9,14 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 const (
@@ -49,6 +51,8 @@ type Flows struct {
 	FindRoute func(FlowKey) (address.Route, bool)
 	// Reply sends a datagram from key.Destination to key.Source.
 	Reply func(key FlowKey, payload []byte)
+	// TryReply, if set, is Reply that reports false in place of blocking.
+	TryReply func(key FlowKey, payload []byte) bool
 	// Refuse, if set, tells key.Source that the dial failed or the server's port is closed. payload is the start of its last datagram.
 	Refuse func(key FlowKey, payload []byte)
 	Logger *slog.Logger
@@ -87,6 +91,11 @@ type pendingDatagram struct {
 // Send sends payload on its flow without blocking, and returns false if the flow is refused.
 // A flow that it starts ends with ctx.
 func (f *Flows) Send(ctx context.Context, key FlowKey, payload []byte) bool {
+	return f.sendBatched(ctx, nil, key, payload)
+}
+
+// sendBatched is Send whose frames share the write of batch, unless that is nil.
+func (f *Flows) sendBatched(ctx context.Context, batch *transport.Batch, key FlowKey, payload []byte) bool {
 	f.mutex.Lock()
 	current := f.getOrStartFlow(ctx, key)
 	if current == nil || current.isRefused {
@@ -102,7 +111,10 @@ func (f *Flows) Send(ctx context.Context, key FlowKey, payload []byte) bool {
 		f.addPending(current, payload)
 	}
 	f.mutex.Unlock()
-	if conn != nil {
+	if conn == nil {
+		return true
+	}
+	if _, err := relay.TryWrite(batch, conn, payload); errors.Is(err, syscall.EAGAIN) {
 		_, _ = conn.Write(payload)
 	}
 	return true
@@ -218,12 +230,22 @@ func (f *Flows) connectFlow(ctx context.Context, current *flow) {
 	}
 	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
 	f.closeWhenIdle(current, conn)
-	relay.WatchDatagrams(conn, func(payload []byte) {
+	recordReply := func() {
 		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		f.markUsed(current)
-		f.mutex.Unlock()
+	}
+	handler := relay.DatagramHandler{Handle: func(payload []byte) {
+		recordReply()
 		f.Reply(current.key, payload)
-	}, func(err error) (isDone bool) {
+	}}
+	if f.TryReply != nil {
+		handler.TryHandle = func(_ *transport.Batch, payload []byte) bool {
+			recordReply()
+			return f.TryReply(current.key, payload)
+		}
+	}
+	handler.HandleError = func(err error) (isDone bool) {
 		f.mutex.Lock()
 		current.conn = nil
 		if current.idleTimer != nil {
@@ -240,7 +262,8 @@ func (f *Flows) connectFlow(ctx context.Context, current *flow) {
 		}
 		go f.redialFlow(ctx, current, pause)
 		return true
-	})
+	}
+	relay.WatchDatagrams(conn, handler)
 }
 
 func (f *Flows) reportRefusal(current *flow) {

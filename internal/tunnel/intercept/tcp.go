@@ -23,6 +23,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 const (
@@ -210,15 +211,15 @@ func (c *streamConn) isReadable() bool {
 }
 
 // Watch calls notify whenever TryRead may have a result. It reports no reset, which IsInputTruncated tells from a complete upload.
-func (c *streamConn) Watch(notify func(isReset bool)) {
-	entry := waiter.NewFunctionEntry(inputEvents, func(waiter.EventMask) { notify(false) })
+func (c *streamConn) Watch(notify func(batch *transport.Batch, isReset bool)) {
+	entry := waiter.NewFunctionEntry(inputEvents, func(waiter.EventMask) { notify(nil, false) })
 	if c.events.EventRegister(&entry); c.isReadable() {
-		notify(false)
+		notify(nil, false)
 	}
 }
 
 // TryRead is Read that returns syscall.EAGAIN in place of blocking.
-func (c *streamConn) TryRead(buffer []byte) (int, error) {
+func (c *streamConn) TryRead(_ *transport.Batch, buffer []byte) (int, error) {
 	if !c.isReadable() {
 		return 0, syscall.EAGAIN
 	}

@@ -27,6 +27,17 @@ func (d *Driver) getOrCreateBatch() *transport.Batch {
 	return d.batch
 }
 
+// UseBatch leaves the frames that are sent in this hold of the lock to the caller's batch. It must directly follow Lock.
+func (d *Driver) UseBatch(batch *transport.Batch) { d.batch = batch }
+
+// GetHolderBatch returns the argument of UseBatch in this hold of the lock, or nil. Its owner flushes it while it holds no lock.
+func (d *Driver) GetHolderBatch() *transport.Batch {
+	if d.isBatchPooled {
+		return nil
+	}
+	return d.batch
+}
+
 // Send ignores a full queue, since the endpoints retransmit.
 func (c *Conn) Send(flow protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, header, body []byte) {
 	_ = c.Conn.Send(c.driver.getOrCreateBatch(), flow, frameType, flags, header, body)
@@ -41,6 +52,6 @@ func (c *Conn) SendMessage(flow protocol.Flow, flags protocol.Flags, message pro
 func (c *Conn) RunAsReader(function func(now clock.Instant)) {
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	c.driver.batch = c.ReaderBatch()
+	c.driver.UseBatch(c.ReaderBatch())
 	function(c.driver.now)
 }

@@ -21,7 +21,10 @@ const (
 
 // Batch collects the connections that have new frames, so that the frames of one
 // read share one write. The zero value is ready. A Batch belongs to one goroutine.
-type Batch struct{ conns []*Conn }
+type Batch struct {
+	conns []*Conn
+	tasks []Task
+}
 
 // Flush writes the new frames on the calling goroutine. It never blocks: what a
 // socket does not take is left to another goroutine. A nil Batch has nothing to flush.
@@ -29,6 +32,7 @@ func (b *Batch) Flush() {
 	if b == nil {
 		return
 	}
+	b.runTasks()
 	for index, conn := range b.conns {
 		b.conns[index] = nil
 		conn.mutex.Lock()
