@@ -15,6 +15,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // liveNetwork is a network without delay that a Driver runs in real time.
@@ -119,7 +120,7 @@ func TestEndedStreamReleasesItsWatcher(t *testing.T) {
 	client, host := n.connectConns(DialOptions{})
 	reader := new([64]byte)
 	released := weak.Make(reader)
-	host.Watch(func(bool) { reader[0]++ })
+	host.Watch(func(*transport.Batch, bool) { reader[0]++ })
 	if err := errors.Join(client.Abort(), host.WaitReadable(), host.Close()); err != nil {
 		t.Fatal(err)
 	}

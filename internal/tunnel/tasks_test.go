@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
@@ -40,11 +41,15 @@ func TestListenersShareDescriptorsOfProcess(t *testing.T) {
 	const limit = 4
 	original, shared := getProcessConnections, NewTaskTable(limit)
 	getProcessConnections = func() *TaskTable { return shared }
-	defer func() { getProcessConnections = original }()
+	var forwarders sync.WaitGroup
+	t.Cleanup(func() {
+		forwarders.Wait()
+		getProcessConnections = original
+	})
 	var conns []net.Conn
 	for range 2 {
 		listener := listenLoopback(t)
-		go Forward(t.Context(), listener, "wms", dialEchoPipe, discardLogger) //nolint:errcheck // Ends with the test.
+		forwarders.Go(func() { _ = Forward(t.Context(), listener, "wms", dialEchoPipe, discardLogger) })
 		for range limit - 1 {
 			conns = append(conns, dialAddress(t, listener.Addr()))
 			requireEcho(t, conns[len(conns)-1])
