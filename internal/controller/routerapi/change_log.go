@@ -137,16 +137,26 @@ func (l *changeLog) advance(router ids.Router, cursor *changeCursor, summarize s
 		merged.Presence = append(merged.Presence, l.presence[id].mergeChanges(cursor.sequence, summarize))
 	}
 	if len(cursor.addedServices) > 0 {
-		for _, id := range cursor.addedServices {
-			if service := l.presence[id]; service != nil {
-				merged.Presence = append(merged.Presence, service.mergeChanges(0, summarize))
-			}
-		}
+		l.replayChanges(merged, cursor.addedServices, summarize)
 		cursor.services, cursor.addedServices = append(cursor.services, cursor.addedServices...), nil
 		slices.Sort(cursor.services)
 	}
 	cursor.sequence = l.sequence
 	return merged, newCount <= len(l.entries)
+}
+
+// replayChanges adds to merged what the log holds of services. A reply that was built before the subscription may lack that.
+func (l *changeLog) replayChanges(merged *wirev1.Changes, services []uint32, summarize summarizer) {
+	for _, id := range services {
+		if service := l.presence[id]; service != nil {
+			merged.Presence = append(merged.Presence, service.mergeChanges(0, summarize))
+		}
+	}
+	// An old record must not undo a later loss, and a loss of which the router has been told may concern its new ticket.
+	merged.LostEgresses = nil
+	for _, entry := range l.entries {
+		merged.LostEgresses = entry.change.mergeLostEgresses(merged.LostEgresses)
+	}
 }
 
 // appendSubscribed appends the IDs of those of changes, which is ascending, that the connection has been told of before.

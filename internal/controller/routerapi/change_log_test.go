@@ -76,3 +76,15 @@ func TestSubscriberGetsEachChangeOfItsServicesOnce(t *testing.T) {
 	addRecords(log, 10, 1, discovery.Live)
 	expectServices(1, 2, 3, 7)
 }
+
+// The loss is no record, so the service's log ends with a live one.
+func TestNewSubscriptionGetsLossThatFollowsItsRecords(t *testing.T) {
+	log := newChangeLog()
+	addRecords(log, 1, 1, discovery.Live)
+	addRecords(log, 1, 1, discovery.Lost)
+	cursor := log.newCursor()
+	log.subscribe(&cursor, &wirev1.Subscription{Full: true, ServiceIds: []uint32{0}})
+	if changes, _ := log.advance(1, &cursor, nil); len(changes.Presence) != 1 || len(changes.LostEgresses) != 1 {
+		t.Errorf("changes = %v, expected the record and the loss", changes)
+	}
+}

@@ -168,6 +168,7 @@ func (s *service) countCompetitive() (count int) {
 
 // applyRecords reports whether a new ticket would offer a listener that this one does not, and whether an egress has withdrawn one that it offers.
 func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (hasNews, hasWithdrawal bool) {
+	hasOtherWeight := false
 	for _, record := range records {
 		if s.skipCopy(now, record) {
 			continue
@@ -175,7 +176,9 @@ func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (
 		merged := discovery.Merge(s.findRecord(record), record)
 		s.recordNews(now, merged, record)
 		if held, index := s.findHeld(record); held != nil {
-			s.isRankOutdated = s.isRankOutdated || !merged.EqualVT(held.terminators[index].record)
+			previous := held.terminators[index].record
+			s.isRankOutdated = s.isRankOutdated || !merged.EqualVT(previous)
+			hasOtherWeight = hasOtherWeight || merged.IsDraining || previous.IsDraining
 			held.setRecord(now, index, merged)
 			// A listener that was listed while its egresses were lost may have no route.
 			hasNews = hasNews || !discovery.IsOffline(merged) && !held.isOffered()
@@ -183,6 +186,10 @@ func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (
 		} else {
 			hasNews = hasNews || s.lacksTerminator(merged)
 		}
+	}
+	// countCompetitive needs the weights, but no rank.
+	if hasOtherWeight {
+		s.rankIfOutdated(now)
 	}
 	return hasNews, hasWithdrawal
 }
@@ -214,11 +221,10 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes *wirev1.Changes) 
 
 // reviewTicket follows the results of applyRecords, and reports whether the ticket must be replaced at once.
 func (s *service) reviewTicket(now clock.Instant, hasNews, hasWithdrawal bool) (isUnusable bool) {
-	needsCount := hasNews || hasWithdrawal || s.cutoff != nil
-	if needsCount || s.isRankObserved() {
+	if s.isRankObserved() {
 		s.rankIfOutdated(now)
 	}
-	if !needsCount {
+	if !hasNews && !hasWithdrawal && s.cutoff == nil {
 		return false
 	}
 	competitiveCount := s.countCompetitive()
