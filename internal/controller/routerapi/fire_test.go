@@ -16,6 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -33,6 +34,8 @@ type fireSize struct {
 	transitCount, hostingCount, accessCount, hostCount, serviceCount int
 	// ticketCount is the number of services that each access router caches.
 	ticketCount int
+	// hasFeed is false for routers of v0.4.1.
+	hasFeed bool
 }
 
 // fireRouter is the Wire and the Executor of one router's connection.
@@ -74,6 +77,7 @@ func (*fireRouter) RunAfterReadIndex(run func(isConfirmed bool)) { run(true) }
 // fireNetwork runs the steps of one gateway on a simulated clock, with the topology of data-center-fire.yaml.
 type fireNetwork struct {
 	*fixture
+	hasFeed                     bool
 	random                      *rand.Rand
 	now                         clock.Instant
 	routers, access, dataCenter []*fireRouter
@@ -88,7 +92,7 @@ type fireNetwork struct {
 func newFireNetwork(size fireSize) *fireNetwork {
 	f := &fixture{store: store.New(), controller: must(must(pki.NewRoot(testTime)).IssueController(1, "c1", nil, testTime))}
 	f.setLease(0, 0)
-	n := &fireNetwork{fixture: f, random: rand.New(rand.NewPCG(1, 1)), now: 1, routeKeys: map[uint32][]*wirev1.RouteKey{}, durations: map[string]time.Duration{}}
+	n := &fireNetwork{fixture: f, hasFeed: size.hasFeed, random: rand.New(rand.NewPCG(1, 1)), now: 1, routeKeys: map[uint32][]*wirev1.RouteKey{}, durations: map[string]time.Duration{}}
 	all := &apiv1.Selector{All: true}
 	objects := []proto.Message{
 		&apiv1.Controller{Id: 1, Name: "c1", Region: "west", Address: "127.0.0.1:1", NodeKey: f.controller.PublicKey(),
@@ -205,7 +209,11 @@ func (n *fireNetwork) startRouters(routers []*fireRouter) {
 		n.schedule(0, time.Second, func() {
 			r.silentAt = 0
 			peer := pki.Peer{Role: pki.RoleRouter, ID: r.config.Id, Name: r.config.Name, PublicKey: r.config.PublicKey, NotAfter: testTime.Add(time.Hour)}
-			n.measure("connect", func() { r.conn = must(n.gateway.Accept(peer, &wirev1.Hello{Incarnation: r.incarnation}, r, r)) })
+			hello := &wirev1.Hello{Incarnation: r.incarnation}
+			if n.hasFeed {
+				hello.Feed = &wirev1.FeedSubscription{FormatVersion: feed.FormatVersion, Index: n.store.Current().Index()}
+			}
+			n.measure("connect", func() { r.conn = must(n.gateway.Accept(peer, hello, r, r)) })
 			n.send("links", r, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: &wirev1.LinkReport{Full: true}}})
 			n.send("presence", r, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: &wirev1.PresenceReport{Full: true}}})
 			n.send("connect", r, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Subscription{Subscription: &wirev1.Subscription{Full: true, ServiceIds: r.services}}})
@@ -285,7 +293,12 @@ func TestRouterIsToldOnlyOfChangesToItsServices(t *testing.T) {
 
 // BenchmarkDataCenterFire reports one controller's processor time for each kind of work, at the reference size.
 func BenchmarkDataCenterFire(b *testing.B) {
-	n := newFireNetwork(fireSize{transitCount: 60, hostingCount: 240, accessCount: 3700, hostCount: 1200, serviceCount: 4000, ticketCount: 325})
+	b.Run("routers=current", func(b *testing.B) { measureDataCenterFire(b, true) })
+	b.Run("routers=v0.4.1", func(b *testing.B) { measureDataCenterFire(b, false) })
+}
+
+func measureDataCenterFire(b *testing.B, hasFeed bool) {
+	n := newFireNetwork(fireSize{transitCount: 60, hostingCount: 240, accessCount: 3700, hostCount: 1200, serviceCount: 4000, ticketCount: 325, hasFeed: hasFeed})
 	runPhase := func(phase string) {
 		n.statusSize, n.durations = 0, map[string]time.Duration{}
 		n.requestRoutes()
