@@ -19,6 +19,8 @@ const (
 	maxLostLinks = 1024
 	// maxSubscribedCount bounds a subscription. A router that exceeds it is told of every service.
 	maxSubscribedCount = 1 << 16
+	// searchCost is the time of a binary search in a subscription, in lookups of a serviceLog.
+	searchCost = 4
 )
 
 // changeLog holds the recent changes of presence. It is safe for concurrent use.
@@ -50,10 +52,12 @@ type summarizer func(*wirev1.ServiceChange) *wirev1.ServiceChange
 type serviceLog struct {
 	// changes is oldest first, and not empty.
 	changes []logged[*wirev1.ServiceChange]
-	// merged is the last result of mergeChanges, which covers the changes after mergedAfter, or nil. Most connections need the same.
+	// lastSequence is that of the last of changes.
+	lastSequence int
+	// merged is the last result of mergeChanges, or nil. It holds for each sequence from mergedAfter and before mergedFrom, so most connections share it.
 	// summary is nil, or its form for a router of v0.4.1.
-	merged, summary *wirev1.ServiceChange
-	mergedAfter     int
+	merged, summary         *wirev1.ServiceChange
+	mergedAfter, mergedFrom int
 }
 
 type logged[Change any] struct {
@@ -109,7 +113,7 @@ func (l *changeLog) update(changes addressedChanges, now clock.Instant) {
 	l.entries = append(l.entries, logged[addressedChanges]{changes, l.sequence, now})
 	for _, change := range changes.presence {
 		service := cmp.Or(l.presence[change.ServiceId], new(serviceLog))
-		*service = serviceLog{changes: append(service.changes, logged[*wirev1.ServiceChange]{change, l.sequence, now})}
+		*service = serviceLog{changes: append(service.changes, logged[*wirev1.ServiceChange]{change, l.sequence, now}), lastSequence: l.sequence}
 		l.presence[change.ServiceId] = service
 	}
 }
@@ -121,8 +125,8 @@ func (l *changeLog) advance(router ids.Router, cursor *changeCursor, summarize s
 	defer l.mutex.Unlock()
 	merged = &wirev1.Changes{}
 	newCount := l.sequence - cursor.sequence
-	var changedServices []uint32
-	for _, entry := range l.entries[max(0, len(l.entries)-newCount):] {
+	newEntries := l.entries[max(0, len(l.entries)-newCount):]
+	for _, entry := range newEntries {
 		merged.LostRouters = append(merged.LostRouters, entry.change.LostRouters...)
 		merged.AvoidedRouters = append(merged.AvoidedRouters, entry.change.AvoidedRouters...)
 		for _, links := range [][]*wirev1.Link{entry.change.ownLostLinks[router], entry.change.LostLinks} {
@@ -130,11 +134,11 @@ func (l *changeLog) advance(router ids.Router, cursor *changeCursor, summarize s
 		}
 		merged.HasNewLinks = merged.HasNewLinks || entry.change.HasNewLinks
 		merged.LostEgresses = entry.change.mergeLostEgresses(merged.LostEgresses)
-		changedServices = cursor.appendSubscribed(changedServices, entry.change.presence)
 	}
-	slices.Sort(changedServices)
-	for _, id := range slices.Compact(changedServices) {
-		merged.Presence = append(merged.Presence, l.presence[id].mergeChanges(cursor.sequence, summarize))
+	for _, id := range cursor.listCandidates(newEntries) {
+		if service := l.presence[id]; service != nil && service.lastSequence > cursor.sequence {
+			merged.Presence = append(merged.Presence, service.mergeChanges(cursor.sequence, summarize))
+		}
 	}
 	if len(cursor.addedServices) > 0 {
 		l.replayChanges(merged, cursor.addedServices, summarize)
@@ -159,25 +163,35 @@ func (l *changeLog) replayChanges(merged *wirev1.Changes, services []uint32, sum
 	}
 }
 
-// appendSubscribed appends the IDs of those of changes, which is ascending, that the connection has been told of before.
-func (c *changeCursor) appendSubscribed(serviceIDs []uint32, changes []*wirev1.ServiceChange) []uint32 {
-	remaining := c.services
-	for index := 0; index < len(changes) && (len(remaining) > 0 || !c.isSubscribed); index++ {
-		offset, isFound := slices.BinarySearch(remaining, changes[index].ServiceId)
-		if remaining = remaining[offset:]; isFound || !c.isSubscribed {
-			serviceIDs = append(serviceIDs, changes[index].ServiceId)
+// listCandidates returns a list that has each service which entries change, and of which the connection has been told before.
+// So a status costs the lesser of the changes and the subscription.
+func (c *changeCursor) listCandidates(entries []logged[addressedChanges]) (serviceIDs []uint32) {
+	changeCount := 0
+	for _, entry := range entries {
+		changeCount += len(entry.change.presence)
+	}
+	if c.isSubscribed && changeCount*searchCost > len(c.services) {
+		return c.services
+	}
+	for _, entry := range entries {
+		for _, change := range entry.change.presence {
+			if _, isFound := slices.BinarySearch(c.services, change.ServiceId); isFound || !c.isSubscribed {
+				serviceIDs = append(serviceIDs, change.ServiceId)
+			}
 		}
 	}
-	return serviceIDs
+	slices.Sort(serviceIDs)
+	return slices.Compact(serviceIDs)
 }
 
 // mergeChanges returns the changes after afterSequence as one. That has no records if they do not fit.
 func (s *serviceLog) mergeChanges(afterSequence int, summarize summarizer) *wirev1.ServiceChange {
-	// The connections of different slots have different sequences, which mostly cover the same changes.
-	first, _ := slices.BinarySearchFunc(s.changes, afterSequence+1, func(each logged[*wirev1.ServiceChange], sequence int) int { return each.sequence - sequence })
-	afterSequence = s.changes[first].sequence - 1
-	if s.merged == nil || s.mergedAfter != afterSequence {
-		s.merged, s.summary, s.mergedAfter = &wirev1.ServiceChange{ServiceId: s.changes[0].change.ServiceId}, nil, afterSequence
+	if s.merged == nil || afterSequence < s.mergedAfter || afterSequence >= s.mergedFrom {
+		first := slices.IndexFunc(s.changes, func(each logged[*wirev1.ServiceChange]) bool { return each.sequence > afterSequence })
+		s.merged, s.summary = &wirev1.ServiceChange{ServiceId: s.changes[0].change.ServiceId}, nil
+		if s.mergedAfter, s.mergedFrom = 0, s.changes[first].sequence; first > 0 {
+			s.mergedAfter = s.changes[first-1].sequence
+		}
 		for _, each := range s.changes[first:] {
 			if len(s.merged.Records)+len(each.change.Records) > routing.MaxAnnouncedRecords {
 				s.merged.Records = nil

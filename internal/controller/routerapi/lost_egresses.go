@@ -70,5 +70,8 @@ func (changes *addressedChanges) mergeLostEgresses(earlier []*wirev1.RouterIncar
 	hasReturned := func(lost *wirev1.RouterIncarnation) bool {
 		return changes.liveEgresses[egressProcess{lost.RouterId, lost.Incarnation}]
 	}
-	return append(slices.DeleteFunc(earlier, hasReturned), changes.lostEgresses...)
+	if len(changes.liveEgresses) > 0 {
+		earlier = slices.DeleteFunc(earlier, hasReturned)
+	}
+	return append(earlier, changes.lostEgresses...)
 }
