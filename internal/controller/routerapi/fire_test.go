@@ -84,9 +84,10 @@ type fireNetwork struct {
 	// routeKeys holds the egresses of each listener, by service ID.
 	routeKeys map[uint32][]*wirev1.RouteKey
 	// events holds what happens in each coming minStepPause.
-	events     [][]func()
-	statusSize int
-	durations  map[string]time.Duration
+	events [][]func()
+	// statusSize sums all statuses, and largestRoundSize is the most that one round to all routers has had.
+	statusSize, largestRoundSize int
+	durations                    map[string]time.Duration
 }
 
 func newFireNetwork(size fireSize) *fireNetwork {
@@ -146,7 +147,7 @@ func newFireNetwork(size fireSize) *fireNetwork {
 		Incarnation: 1, ReadClock: func() clock.Instant { return n.now }, Observer: ignoringObserver{}, Audit: func(AuditEvent) {},
 	})
 	n.startRouters(n.routers)
-	n.runFor(20 * time.Second)
+	n.runFor(30 * time.Second)
 	return n
 }
 
@@ -184,7 +185,9 @@ func (n *fireNetwork) runFor(duration time.Duration) {
 		})
 		if elapsed%protocol.StatusInterval == 0 || isUrgent && elapsed%earlyStatusInterval == 0 {
 			isUrgent = false
+			previousSize := n.statusSize
 			n.measure("statuses", func() { n.gateway.SendStatuses(n.gateway.listConnections()) })
+			n.largestRoundSize = max(n.largestRoundSize, n.statusSize-previousSize)
 		}
 	}
 }
@@ -300,10 +303,11 @@ func BenchmarkDataCenterFire(b *testing.B) {
 func measureDataCenterFire(b *testing.B, hasFeed bool) {
 	n := newFireNetwork(fireSize{transitCount: 60, hostingCount: 240, accessCount: 3700, hostCount: 1200, serviceCount: 4000, ticketCount: 325, hasFeed: hasFeed})
 	runPhase := func(phase string) {
-		n.statusSize, n.durations = 0, map[string]time.Duration{}
+		n.statusSize, n.largestRoundSize, n.durations = 0, 0, map[string]time.Duration{}
 		n.requestRoutes()
 		n.runFor(20 * time.Second)
 		b.ReportMetric(float64(n.statusSize)/1e6, phase+"-statuses-MB")
+		b.ReportMetric(float64(n.largestRoundSize)/1e6, phase+"-largest-round-MB")
 		for name, duration := range n.durations {
 			b.ReportMetric(float64(duration.Milliseconds()), phase+"-"+name+"-ms")
 		}
