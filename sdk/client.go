@@ -92,7 +92,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	if credentials.Role != pki.RoleIdentity {
 		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, cmp.Or(identityFile, credentials.Name), credentials.Role, pki.RoleIdentity)
 	}
-	c := &Client{identityFile: identityFile, driver: driver.New(driver.Config{}), options: clientOptions{network: transport.TCP{}}}
+	c := &Client{identityFile: identityFile, driver: driver.New(driver.Config{IsEndpoint: true}), options: clientOptions{network: transport.TCP{}}}
 	c.options.Config = client.Config{
 		IsSaved: identityFile != "", Logger: slog.New(slog.DiscardHandler),
 		Config: endpoint.Config{

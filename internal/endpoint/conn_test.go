@@ -29,7 +29,7 @@ type liveNetwork struct {
 }
 
 func newLiveNetwork(tb testing.TB, isManual bool) *liveNetwork {
-	n := &liveNetwork{network: newNetwork(tb, 1, Config{}), driver: driver.New(driver.Config{})}
+	n := &liveNetwork{network: newNetwork(tb, 1, Config{}), driver: driver.New(driver.Config{IsEndpoint: true})}
 	n.queue = NewAcceptQueue(n.driver, isManual)
 	n.accept = n.queue.Offer
 	for _, each := range append(n.clients, n.host) {
@@ -163,7 +163,7 @@ func TestAcceptEnds(t *testing.T) {
 // A flow that has waited for its turn reaches the queue after the listener's close.
 func TestClosedPacketQueueRefusesFlow(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
-	queue := NewPacketQueue(driver.New(driver.Config{}))
+	queue := NewPacketQueue(driver.New(driver.Config{IsEndpoint: true}))
 	n.accept = queue.Offer
 	queue.CloseLocked()
 	client := n.dial(DialOptions{Network: NetworkUDP})

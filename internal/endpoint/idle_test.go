@@ -128,7 +128,7 @@ func TestAuditListsEveryStreamDespiteChanges(t *testing.T) {
 
 func TestIdentitiesTakeTurnsAtAccept(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
-	queue := NewAcceptQueue(driver.New(driver.Config{}), false)
+	queue := NewAcceptQueue(driver.New(driver.Config{IsEndpoint: true}), false)
 	n.accept = queue.Offer
 	for range 50 {
 		n.dial(DialOptions{})
@@ -146,7 +146,7 @@ func TestIdentitiesTakeTurnsAtAccept(t *testing.T) {
 // Closed streams count against no limit of the listener, and still wait for Accept.
 func TestClosedStreamsLeaveBacklogForOthers(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
-	queue := NewAcceptQueue(driver.New(driver.Config{}), false)
+	queue := NewAcceptQueue(driver.New(driver.Config{IsEndpoint: true}), false)
 	var first *Stream
 	n.accept = func(now clock.Instant, incoming *Stream) {
 		queue.Offer(now, incoming)

@@ -89,7 +89,7 @@ type Host struct {
 
 // New returns a Host with no terminators. ctx ends Run.
 func New(ctx context.Context, options Options) *Host {
-	h := &Host{Relays: newRelays(), ctx: ctx, options: options, wake: make(chan struct{}, 1), driver: driver.New(driver.Config{})}
+	h := &Host{Relays: newRelays(), ctx: ctx, options: options, wake: make(chan struct{}, 1), driver: driver.New(driver.Config{IsEndpoint: true})}
 	h.uplink = egress.NewHost(h)
 	h.random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	h.endpoint = endpoint.New(endpoint.Config{

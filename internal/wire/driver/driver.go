@@ -32,13 +32,15 @@ type Config struct {
 	Advance func(now clock.Instant)
 	// BeforeUnlock ends each hold of the lock.
 	BeforeUnlock func(now clock.Instant)
+	// IsEndpoint says that the goroutines of each stream take the lock, which is then a spinMutex.
+	IsEndpoint bool
 }
 
 // Driver is a state machine's lock, clock and timer. Timers, Now and the sending methods of a Conn need the lock.
 type Driver struct {
 	config Config
 	// Lock order: an endpoint's mutex, a router's, then the locks of a transport.Conn.
-	mutex sync.Mutex
+	mutex mutex
 	// waiterCount counts the goroutines that wait for mutex.
 	waiterCount atomic.Int32
 	now         clock.Instant
@@ -62,7 +64,10 @@ type Driver struct {
 
 // New returns an unlocked Driver.
 func New(config Config) *Driver {
-	d := &Driver{config: config}
+	d := &Driver{config: config, mutex: new(sync.Mutex)}
+	if config.IsEndpoint {
+		d.mutex = newSpinMutex()
+	}
 	d.config.Timers = cmp.Or(config.Timers, new(clock.Queue))
 	if config.Advance == nil {
 		d.config.Advance = d.advanceBriefly
