@@ -107,9 +107,10 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 		l.spareAt, l.isFull = now, false
 	case l.interval > 0:
 		hasQuietSources := backlog.Length < maxQuietTaskCount*backlog.KeyCount
+		minRatio := l.selectMinRatio(backlog.Length)
 		backlog.Length = min(backlog.Length, int(float64(backlog.KeyCount)*l.computeAllowance(feedbackDelay)))
 		backlog.Delay = min(backlog.Delay, max(targetDelay, time.Duration(float64(2*backlog.Length)*float64(time.Second)/l.capacity)))
-		l.adjustInterval(now, elapsed, startRate, backlog, hasQuietSources)
+		l.adjustInterval(now, elapsed, startRate, minRatio, backlog, hasQuietSources)
 	}
 	l.updatedAt, l.arrivalCount, l.startCount = now, 0, 0
 	if l.sourceCounts = nil; l.interval > 0 {
@@ -124,7 +125,15 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	}
 }
 
-func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRate float64, backlog Backlog, hasQuietSources bool) {
+// selectMinRatio bounds one fall of the interval. Sources resume later than it falls, and their excess would add to a backlog that outlasts drainDuration.
+func (l *Level) selectMinRatio(backlogLength int) float64 {
+	if float64(backlogLength) > l.capacity*drainDuration.Seconds() {
+		return 0.8
+	}
+	return 0.5
+}
+
+func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRate, minRatio float64, backlog Backlog, hasQuietSources bool) {
 	idle, arrivalRate := now.Sub(l.queuedAt), float64(l.arrivalCount)/elapsed.Seconds()
 	if idle < elapsed || startRate > l.capacity {
 		l.capacity = smooth(l.capacity, startRate, min(elapsed, 2*updateInterval), feedbackDelay)
@@ -145,7 +154,7 @@ func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRa
 	}
 	excessLength := float64(backlog.Length) - l.capacity*targetDelay.Seconds()
 	targetRate := max(l.capacity-excessLength/drainDuration.Seconds(), l.capacity*0.5)
-	ratio := min(max(arrivalRate/targetRate, 0.5), 2)
+	ratio := min(max(arrivalRate/targetRate, minRatio), 2)
 	// Without a queue the capacity may be higher than it was, or the load lower, so the level falls ever faster.
 	ratio /= 1 + math.Pow(2*idle.Seconds()/idleDuration.Seconds(), 4)
 	l.interval = min(max(time.Duration(float64(l.obeyedInterval)*ratio), time.Microsecond), limit)
