@@ -176,7 +176,7 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 	}
 	if message.GetProbe() != nil || (message.GetClosed() != nil && message.RequestId != 0) {
 		acknowledgment := &wirev1.CircuitMessage_Acknowledgment{Acknowledgment: &wirev1.Acknowledgment{}}
-		l.answerMessage(header, protocol.FlagUrgent, &wirev1.CircuitMessage{RequestId: message.RequestId, Body: acknowledgment})
+		l.answerMessage(header, selectAcknowledgmentClass(message), &wirev1.CircuitMessage{RequestId: message.RequestId, Body: acknowledgment})
 	}
 	for _, sequence := range message.GetClosed().GetSequences() {
 		l.pendingOpens.Delete(ids.Circuit{Ingress: header.Ingress(), Incarnation: header.Incarnation, Sequence: sequence})

@@ -100,6 +100,15 @@ func (l *Listener) answerMessage(received *protocol.Header, flags protocol.Flags
 	l.send(flags, &header, encodeMessage(message))
 }
 
+// selectAcknowledgmentClass lets the acknowledgment of a statement share the write of the reply to the open that follows it.
+// The ingress repeats the statement with each open meanwhile, which is cheap unless it has fragments.
+func selectAcknowledgmentClass(message *wirev1.CircuitMessage) protocol.Flags {
+	if len(message.ServiceStatement) > 0 && message.StatementFragment == nil {
+		return protocol.FlagBackground
+	}
+	return protocol.FlagUrgent
+}
+
 func encodeMessage(message *wirev1.CircuitMessage) []byte {
 	encoded, _ := message.MarshalVT() // Marshaling fails only for required fields.
 	return encoded

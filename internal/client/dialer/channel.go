@@ -59,6 +59,8 @@ type circuit struct {
 	openClass protocol.Flags
 	// isReportedUnreachable says that a former ingress, which still holds the circuit, does not reach the listener.
 	isReportedUnreachable bool
+	// hasEndedAtIngress says that the ingress has removed the circuit after a segment with protocol.FlagFinal.
+	hasEndedAtIngress bool
 }
 
 // Route is sdk.Route in the form that a Channel stores, which needs no allocation.
@@ -108,7 +110,9 @@ func (c *Channel) closeCircuit(cause error) {
 		flags = 0
 		a.Conn().DropFlow(flow)
 	}
-	c.sendClose(flags, cause)
+	if !c.hasEndedAtIngress {
+		c.sendClose(flags, cause)
+	}
 	c.forgetCircuit()
 }
 
@@ -285,7 +289,12 @@ func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags p
 	if flags&protocol.FlagUrgent == 0 {
 		c.burstLength = min(c.burstLength+1, minBurstLength)
 	}
+	c.hasEndedAtIngress = flags&protocol.FlagFinal != 0 && c.attachment.Welcome().GetEndsFinalCircuits()
 	c.stream.HandleSegment(now, route, flags, segment)
+	if c.hasEndedAtIngress {
+		// No router is trusted with the flag, so a stream that the segment has not ended resumes.
+		c.handleLoss(now)
+	}
 	if c.dial != nil && c.stream.IsAnswered() {
 		c.dialer().Timers.Cancel(&c.timer)
 	}

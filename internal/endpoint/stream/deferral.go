@@ -13,7 +13,7 @@ import (
 // requester's timeout: if it is lost, the requester pings, and the reply is sent again.
 // Its own acknowledgment waits for the next request or for the close.
 //
-// The close of a stream that has nothing left to deliver is acknowledged in the background class.
+// The close of a stream that has nothing left to deliver travels in the background class, and so does its acknowledgment.
 const (
 	// maxDeferredSize bounds a reply with FlagAckLater.
 	maxDeferredSize = 2 << 10
@@ -32,6 +32,22 @@ func (m *Machine) shouldDeferAck(outgoing *Segment, wasIdle bool) bool {
 		return !m.isHost && m.IsDelivered() && !m.recovery.needsImmediateAck
 	}
 	return m.receiver.isPeerWaiting && !outgoing.Has(FlagFin) && outgoing.sourceSize <= maxDeferredSize
+}
+
+// selectSegmentFlags returns the flags of a segment with data or an end. isDeferred is the result of shouldDeferAck.
+func (m *Machine) selectSegmentFlags(isDeferred bool) protocol.Flags {
+	if isDeferred && m.isClosed() {
+		return protocol.FlagBackground
+	}
+	return 0
+}
+
+// selectLastAckFlags returns the flags of the acknowledgment that ends the stream. A client whose close was deferred sends nothing after it.
+func (m *Machine) selectLastAckFlags() protocol.Flags {
+	if class := m.receiver.ackClass; !m.isHost || class != protocol.FlagBackground || !m.isPeerClosed() {
+		return class
+	}
+	return protocol.FlagBackground | protocol.FlagFinal
 }
 
 // computeDeferral returns how much later than usual the awaited acknowledgment may come.

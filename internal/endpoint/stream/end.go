@@ -154,7 +154,7 @@ func (m *Machine) finishIfComplete(now clock.Instant) {
 	isStopSent := m.sender.highest > m.sender.written+1
 	isAckNeeded := m.receiver.ackAt != clock.Never && (!isStopSent || m.receiver.hasUnackedData)
 	if isAckNeeded && m.link == linkAttached {
-		m.transmit(now, m.route, m.receiver.ackClass, Segment{})
+		m.transmit(now, m.route, m.selectLastAckFlags(), Segment{})
 		// A client closes its circuit next, and so cannot answer a ping for this acknowledgment as a host does.
 		if alternate := m.routes.Select(m.route, 0); !m.isHost && alternate != m.route {
 			m.transmit(now, alternate, protocol.FlagBackground, Segment{})

@@ -446,7 +446,7 @@ func (m *Machine) sendPending(now clock.Instant) {
 			outgoing.Flags |= FlagAckLater
 			sender.timedOffset = 0
 		}
-		m.transmit(now, m.route, 0, outgoing)
+		m.transmit(now, m.route, m.selectSegmentFlags(isDeferred), outgoing)
 		m.recovery.isDeferred = isDeferred
 	}
 	if now >= m.receiver.ackAt {

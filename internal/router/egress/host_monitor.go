@@ -98,6 +98,9 @@ func (e *Egress) hastenProbe(now clock.Instant, host *Host) {
 	if dueAt := max(now, monitor.sampledAt.Add(interval)); monitor.state == probeAnswered && dueAt < monitor.dueAt {
 		e.scheduleProbe(host, dueAt)
 	}
+	if monitor.state == probeAnswered && monitor.dueAt <= now {
+		e.handleMonitorTimer(now, host)
+	}
 }
 
 func (e *Egress) handleMonitorTimer(now clock.Instant, host *Host) {

@@ -269,8 +269,13 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 		c.sendRouted(flags)
 	}
 	t.sendLoad(now, c.client, c.listener, flow, flags)
+	if flags&protocol.FlagFinal != 0 && !c.listener.hasEgress(path) {
+		flags &^= protocol.FlagFinal
+	}
 	c.client.conn.Send(flow, protocol.FrameChannel, flags, channel.Append(t.scratch[:0]), segment)
-	if flags&protocol.FlagBackground == 0 && channel.Route != protocol.RouteLearned && c.listener.routes.isAvoided(now, int(channel.Route)) {
+	if flags&protocol.FlagFinal != 0 {
+		c.remove(now, nil)
+	} else if flags&protocol.FlagBackground == 0 && channel.Route != protocol.RouteLearned && c.listener.routes.isAvoided(now, int(channel.Route)) {
 		c.leaveSlowRoute(now, int(channel.Route))
 	}
 }

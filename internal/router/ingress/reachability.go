@@ -315,7 +315,9 @@ func (l *listener) recordArrival(now clock.Instant, flags protocol.Flags, path p
 		l.routes.routes[index].downUntil = 0
 		l.routes.clearSuspicion(now)
 	}
-	if mayPrecede(monitor.firstProbeAt) {
+	// Nor is it the answer to an open or a repair.
+	isAnswerPending := monitor.isAwaited && !l.isUnreachable()
+	if mayPrecede(monitor.firstProbeAt) || isAnswerPending && flags&protocol.FlagBackground != 0 {
 		return index
 	}
 	if index >= 0 {

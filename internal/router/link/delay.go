@@ -27,9 +27,12 @@ const (
 // slowNotice tells ingress of the link to peer, or of this router if that is 0.
 type slowNotice struct{ ingress, peer ids.Router }
 
-// sampleTraffic follows each routed frame, so that a link is sampled in proportion to what its delay would cost.
+// sampleTraffic follows each routed frame, so that a link is sampled in proportion to what its delay would cost. That of a background frame costs nothing.
 // A ping shows that a stream's answer over the link was overdue.
 func (l *Link) sampleTraffic(now clock.Instant, flags protocol.Flags) {
+	if flags&protocol.FlagBackground != 0 {
+		return
+	}
 	l.unsampledCount++
 	isDue := l.unsampledCount >= framesPerSample || flags&protocol.FlagPing != 0
 	if isDue && l.answerDueAt == 0 && now.Sub(l.probedAt) >= edgeTimers.MinMargin {

@@ -81,7 +81,10 @@ type connection struct {
 	// background waits for the next frame, or for backgroundTimer.
 	background      []frame
 	backgroundTimer clock.Timer
+	frameRate       protocol.FrameRate
 	lastReceived    clock.Instant
+	// writtenBatch is the owner's batchCount at the last write.
+	writtenBatch int
 	// blockedUntil is when the last lost packet that this end has sent arrives.
 	blockedUntil clock.Instant
 	// isClosed says that this end is gone, and hasSentClose that its peer will learn of that.
@@ -92,7 +95,10 @@ func newConnection(owner, remote *process) *connection {
 	c := &connection{owner: owner, condition: owner.findCondition(owner, remote), lastReceived: owner.readProcessClock()}
 	c.handleClose = func(clock.Instant, error) {}
 	c.arrivalTimer.Fire = c.deliverFrames
-	c.backgroundTimer.Fire = func(clock.Instant) { c.flushBackground() }
+	c.backgroundTimer.Fire = func(clock.Instant) {
+		owner.batchCount++
+		c.flushBackground()
+	}
 	owner.connections = append(owner.connections, c)
 	return c
 }
@@ -162,13 +168,18 @@ func (c *connection) queue(sent frame) {
 	}
 	c.owner.observeFrame(c, &sent)
 	isDroppable := sent.kind == protocol.FrameChannel || sent.kind == protocol.FrameRouted
+	backgroundDelay := c.frameRate.RecordFrame(c.owner.now)
 	switch {
 	case isDroppable && c.condition.lossRate > 0 && c.owner.random.Float64() < c.condition.lossRate:
 		c.owner.creditLoss(sent.payload)
+	case sent.flags&protocol.FlagBackground != 0 && backgroundDelay > 0:
+		c.background = append(c.background, sent)
+		c.owner.events.ScheduleBy(&c.backgroundTimer, c.owner.now.Add(backgroundDelay))
 	case sent.flags&protocol.FlagBackground != 0:
 		c.background = append(c.background, sent)
-		c.owner.events.ScheduleBy(&c.backgroundTimer, c.owner.now.Add(protocol.MaxBackgroundDelay))
+		c.flushBackground()
 	default:
+		c.countWrite(&sent)
 		c.transmit(sent)
 		c.flushBackground()
 	}
@@ -176,6 +187,7 @@ func (c *connection) queue(sent frame) {
 
 func (c *connection) flushBackground() {
 	for _, waiting := range c.background {
+		c.countWrite(&waiting)
 		c.transmit(waiting)
 	}
 	c.background = nil

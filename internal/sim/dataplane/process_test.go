@@ -23,6 +23,8 @@ const (
 
 // process is one machine, across its restarts. It implements clock.Clock.
 type process struct {
+	// batchCount counts the holds of the lock that a real driver would take. The frames of one hold share a write.
+	batchCount int
 	// lineLatency is added to each direction of each of its connections.
 	lineLatency time.Duration
 	*world
@@ -79,8 +81,10 @@ func (p *process) newRandom() *rand.Rand {
 func (p *process) runStep(step func(now clock.Instant)) {
 	p.countEvent()
 	now := p.readProcessClock()
+	p.batchCount++
 	step(now)
 	if p.cpu.steps.IsEmpty() {
+		p.batchCount++
 		p.advance(now)
 	} else if p.router != nil {
 		p.router.node.Links.DeliverLocalFrames(now)

@@ -53,7 +53,7 @@ const (
 	// FlagUrgent selects the signaling class, which overtakes the flow's data.
 	FlagUrgent Flags = 1 << iota
 	// FlagBackground selects the last class. At each hop the frame may wait
-	// MaxBackgroundDelay to share a packet.
+	// MaxBackgroundDelay to share a packet, as FrameRate decides.
 	FlagBackground
 	// FlagMarked says that the frame was in the longest flow of a standing queue, or see FlagSheddable.
 	FlagMarked
@@ -66,6 +66,8 @@ const (
 	FlagPing
 	// FlagSheddable lets a backlogged hop drop the frame. It marks the few that it sends. An egress sets it toward a host.
 	FlagSheddable
+	// FlagFinal marks a host's acknowledgment of a close, after which the circuit carries nothing. See Welcome.ends_final_circuits.
+	FlagFinal
 )
 
 // Flow is the key of a scheduler's queues. It is the same in both directions

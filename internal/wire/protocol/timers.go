@@ -4,7 +4,7 @@ import "time"
 
 // These are the timers that two nodes share. TestTimerInequalities states how they depend on each other.
 const (
-	// MaxBackgroundDelay is the longest wait of a background frame at one idle hop.
+	// MaxBackgroundDelay is the longest wait of a background frame for another that shares its write, at one hop.
 	MaxBackgroundDelay = 400 * time.Millisecond
 	// StatusInterval is the time between a controller's statuses to one router.
 	StatusInterval = 500 * time.Millisecond

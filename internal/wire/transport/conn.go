@@ -77,6 +77,7 @@ type Conn struct {
 	acknowledgment []byte
 	reportedCount  uint32
 	activity       activityMeter
+	frameRate      protocol.FrameRate
 	// delayTimer writes background, coalesced or paced frames. It is nil until the first, and runs unless delayedUntil is 0.
 	delayTimer   *time.Timer
 	delayedUntil clock.Instant
@@ -172,6 +173,7 @@ func (c *Conn) sendLocked(now clock.Instant, batch *Batch, flow protocol.Flow, f
 	}
 	c.window.limit.recordIdentity(now, flow.Identity)
 	c.activity.recordFrame(now, flow, clock.ReadCPUTime)
+	backgroundDelay := c.frameRate.RecordFrame(now)
 	var err error
 	canDelay := false
 	isBulk := circuit[levelClass] == classData && size > maxSparseSize
@@ -197,8 +199,8 @@ func (c *Conn) sendLocked(now clock.Instant, batch *Batch, flow protocol.Flow, f
 	switch {
 	case err != nil:
 		c.discardFrames()
-	case canDelay && circuit[levelClass] == classBackground:
-		c.delayWrite(now, protocol.MaxBackgroundDelay)
+	case canDelay && circuit[levelClass] == classBackground && backgroundDelay > 0:
+		c.delayWrite(now, backgroundDelay)
 	case canDelay && c.activity.shouldCoalesce(c.sampleInputDelay):
 		c.delayWrite(now, coalescingDelay)
 	default:

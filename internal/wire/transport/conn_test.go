@@ -225,7 +225,7 @@ func TestQuietConnectionWritesOncePerFrame(t *testing.T) {
 	})
 }
 
-func TestBackgroundFrameWaitsToShareAWrite(t *testing.T) {
+func TestBackgroundFrameWaitsToShareAWriteOnlyOnABusyHop(t *testing.T) {
 	runVirtual(t, func(t *testing.T) {
 		nearEnd, farEnd := newLine(1e9, 0).connect()
 		counter := &countingConn{Conn: nearEnd}
@@ -243,12 +243,21 @@ func TestBackgroundFrameWaitsToShareAWrite(t *testing.T) {
 				t.Errorf("delay=%s write_count=%d, expected %s and %d", delay, counter.writeCount.Load(), expectedDelay, expectedWriteCount)
 			}
 		}
+		const busyFrameCount = 8
+		for index := range int64(busyFrameCount) {
+			mustSucceed(t, near.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, rawMessage("urgent")))
+			checkArrival(1, 0, index+1)
+		}
+		counter.writeCount.Store(0)
 		mustSucceed(t, near.SendMessage(nil, protocol.Flow{}, protocol.FlagBackground, rawMessage("alone")))
 		checkArrival(1, protocol.MaxBackgroundDelay, 1)
 		mustSucceed(t, near.SendMessage(nil, protocol.Flow{}, protocol.FlagBackground, rawMessage("first")))
 		time.Sleep(protocol.MaxBackgroundDelay / 2)
 		mustSucceed(t, near.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, rawMessage("second")))
 		checkArrival(2, 0, 2)
+		time.Sleep(4 * protocol.MaxBackgroundDelay)
+		mustSucceed(t, near.SendMessage(nil, protocol.Flow{}, protocol.FlagBackground, rawMessage("idle")))
+		checkArrival(1, 0, 3)
 	})
 }
 

@@ -1,0 +1,27 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+const (
+	// A hop is busy from minBusyFrameCount frames beyond one in each MaxBackgroundDelay. One short stream sends fewer.
+	minBusyFrameCount = 5
+	// maxExcessFrameCount bounds how long a burst keeps a hop busy.
+	maxExcessFrameCount = 8
+)
+
+// FrameRate is a leaky bucket that predicts whether a hop sends another frame within MaxBackgroundDelay.
+// If it does not, a wait would save no write and would cost a timer's wake-up. The zero value is an idle hop.
+type FrameRate struct{ emptyAt clock.Instant }
+
+// RecordFrame counts a frame of any class, and returns how long a background frame waits for the next write.
+func (r *FrameRate) RecordFrame(now clock.Instant) (backgroundDelay time.Duration) {
+	r.emptyAt = min(max(r.emptyAt, now).Add(MaxBackgroundDelay), now.Add(maxExcessFrameCount*MaxBackgroundDelay))
+	if r.emptyAt.Sub(now) < minBusyFrameCount*MaxBackgroundDelay {
+		return 0
+	}
+	return MaxBackgroundDelay
+}
