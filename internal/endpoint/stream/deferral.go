@@ -13,7 +13,8 @@ import (
 // requester's timeout: if it is lost, the requester pings, and the reply is sent again.
 // Its own acknowledgment waits for the next request or for the close.
 //
-// The close of a stream that has nothing left to deliver travels in the background class, and so does its acknowledgment.
+// The close of a stream that has nothing left to deliver leaves at once, because the process may exit next.
+// From the ingress on it travels in the background class, as does its acknowledgment.
 const (
 	// maxDeferredSize bounds a reply with FlagAckLater.
 	maxDeferredSize = 2 << 10
@@ -37,7 +38,7 @@ func (m *Machine) shouldDeferAck(outgoing *Segment, wasIdle bool) bool {
 // selectSegmentFlags returns the flags of a segment with data or an end. isDeferred is the result of shouldDeferAck.
 func (m *Machine) selectSegmentFlags(isDeferred bool) protocol.Flags {
 	if isDeferred && m.isClosed() {
-		return protocol.FlagBackground
+		return protocol.FlagFinal
 	}
 	return 0
 }

@@ -34,6 +34,8 @@ type circuit struct {
 	// isDelegated says that the circuit changed its owner, and the new one has not acknowledged it.
 	isDelegated bool
 	isClosed    bool
+	// isClosing says that the device's last segment was a close with protocol.FlagFinal.
+	isClosing bool
 	// isAwaited says that the device has sent an open or a repair, and has got nothing since.
 	isAwaited bool
 	// openRequest holds credit of the listener until isRouted.
@@ -87,8 +89,10 @@ func (c *circuit) closeTowardClient(now clock.Instant, reason *apiv1.Error) {
 // remove forgets the circuit. reason is nil if its stream ended or moved, and its last frames must still be sent.
 func (c *circuit) remove(now clock.Instant, reason *apiv1.Error) {
 	client, target := c.client, c.listener
-	if reason != nil {
+	if reason != nil && !c.isClosing {
 		client.links.DropFlow(c.path, protocol.Flow{Ingress: client.Self, Identity: client.identity, Circuit: c.sequence})
+	}
+	if reason != nil {
 		client.closeTimes.recordClose(now, c.sequence)
 	}
 	c.isClosed = true
@@ -114,6 +118,9 @@ func (c *circuit) sendForward(now clock.Instant, flags protocol.Flags, channel *
 		return
 	}
 	c.sentBytes += uint64(len(segment))
+	if c.isClosing = flags == protocol.FlagFinal && !channel.IsOpen; c.isClosing {
+		flags = protocol.FlagBackground
+	}
 	if channel.IsOpen || isRepair {
 		c.isAwaited = true
 		target.awaitAnswer(now)

@@ -86,7 +86,7 @@ func (c *Client) Detach(now clock.Instant, resumeTimeout time.Duration) {
 	c.isDetached = true
 	reason := newError(apierror.CircuitLost, "the client's connection to its router ended")
 	for _, lost := range c.circuits.CloneValues() {
-		lost.notifyListener(now, reason, resumeTimeout)
+		lost.reportLostClient(now, reason, resumeTimeout)
 		lost.remove(now, reason)
 	}
 	c.shared.clients = slices.DeleteFunc(c.shared.clients, func(other *Client) bool { return other == c })

@@ -47,6 +47,21 @@ func (c *circuit) notifyListener(now clock.Instant, reason *apiv1.Error, resumeT
 	queue.groups = append(queue.groups, &wirev1.Closed{Sequences: []uint64{c.sequence}, Error: reason, ResumeWithinMs: resumeWithinMs})
 }
 
+// reportLostClient is notifyListener for a client that has disconnected. On the other route the report
+// could overtake a close in the background class, and the host would then reset a stream that is complete.
+func (c *circuit) reportLostClient(now clock.Instant, reason *apiv1.Error, resumeTimeout time.Duration) {
+	if !c.isClosing {
+		c.notifyListener(now, reason, resumeTimeout)
+		return
+	}
+	delay := time.Duration(c.path.Len()+1) * protocol.MaxBackgroundDelay
+	c.client.ingress.runAt(now.Add(delay), func(now clock.Instant) {
+		if !c.listener.isDeleted() {
+			c.notifyListener(now, reason, max(resumeTimeout-delay, protocol.HeartbeatInterval))
+		}
+	})
+}
+
 // explainUnknownCircuit returns the answer to a segment from source, which may be nil. After CIRCUIT_LOST the listener
 // would take the stream off its circuit, miss a reset that is still queued, and wait for a resumption.
 func explainUnknownCircuit(source *listener, sequence uint64) *apiv1.Error {

@@ -168,7 +168,7 @@ func (c *connection) queue(sent frame) {
 	}
 	c.owner.observeFrame(c, &sent)
 	isDroppable := sent.kind == protocol.FrameChannel || sent.kind == protocol.FrameRouted
-	backgroundDelay := c.frameRate.RecordFrame(c.owner.now)
+	backgroundDelay := c.frameRate.RecordFrame(c.owner.now, sent.flow)
 	switch {
 	case isDroppable && c.condition.lossRate > 0 && c.owner.random.Float64() < c.condition.lossRate:
 		c.owner.creditLoss(sent.payload)

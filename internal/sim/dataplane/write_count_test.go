@@ -101,14 +101,33 @@ func TestWritesForEachConnect(t *testing.T) {
 	}
 }
 
-func TestCloseCrossesIdleHopsWithoutDelay(t *testing.T) {
+func TestCloseOfASoleStreamWaitsAtNoHop(t *testing.T) {
 	s := newScript(t)
 	opened := s.openStream(keptRequestPattern)
-	s.runFor(3 * time.Second)
+	for range 20 {
+		s.expectDelivery(opened.client, time.Second)
+	}
+	s.runFor(100 * time.Millisecond)
 	opened.closeStream()
 	s.waitUntil("both ends and the ingress have ended the stream", protocol.MaxBackgroundDelay/2, func() bool {
 		return opened.hosts[0].hasReadEOF && opened.client.stream.HasEnded() && s.findRouter(1).node.Ingress.Stats().CircuitCount == 0
 	})
+}
+
+func TestCloseReachesTheHostAfterItsClientExits(t *testing.T) {
+	s := newScript(t)
+	opened, other := s.openStream(keptRequestPattern), s.openStream(keptRequestPattern)
+	// Two streams make each hop busy.
+	for range 10 {
+		s.expectDelivery(opened.client, time.Second)
+		s.expectDelivery(other.client, time.Second)
+	}
+	s.runFor(100 * time.Millisecond)
+	opened.closeStream()
+	s.client.crash(stateExited)
+	if elapsed := s.waitUntil("the host reads EOF", 3*time.Second, func() bool { return opened.hosts[0].hasReadEOF }); elapsed > 4*protocol.MaxBackgroundDelay {
+		t.Errorf("elapsed=%s, expected at most one background delay for each hop", elapsed)
+	}
 }
 
 func TestStreamResumesAfterAFalseFinalFlag(t *testing.T) {

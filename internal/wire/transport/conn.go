@@ -173,7 +173,7 @@ func (c *Conn) sendLocked(now clock.Instant, batch *Batch, flow protocol.Flow, f
 	}
 	c.window.limit.recordIdentity(now, flow.Identity)
 	c.activity.recordFrame(now, flow, clock.ReadCPUTime)
-	backgroundDelay := c.frameRate.RecordFrame(now)
+	backgroundDelay := c.frameRate.RecordFrame(now, flow)
 	var err error
 	canDelay := false
 	isBulk := circuit[levelClass] == classData && size > maxSparseSize

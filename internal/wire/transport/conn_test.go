@@ -245,7 +245,7 @@ func TestBackgroundFrameWaitsToShareAWriteOnlyOnABusyHop(t *testing.T) {
 		}
 		const busyFrameCount = 8
 		for index := range int64(busyFrameCount) {
-			mustSucceed(t, near.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, rawMessage("urgent")))
+			mustSucceed(t, near.SendMessage(nil, protocol.Flow{Circuit: uint64(index + 1)}, protocol.FlagUrgent, rawMessage("urgent")))
 			checkArrival(1, 0, index+1)
 		}
 		counter.writeCount.Store(0)
