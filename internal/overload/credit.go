@@ -2,6 +2,7 @@ package overload
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -152,7 +153,7 @@ func (c *Credit) Deadline(now clock.Instant) clock.Instant {
 // creditProbeInterval in any case, or in each standingDuration behind a standing queue.
 func (c *Credit) Advance(now clock.Instant) {
 	c.TakeLoad(now)
-	for c.Deadline(now) == now && c.startTask(now) {
+	for c.Deadline(now) == now && c.startTask(now, math.MaxInt) {
 		c.startedAt = now
 	}
 }

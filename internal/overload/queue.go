@@ -94,8 +94,12 @@ func (q *queue) pushTask(now clock.Instant, tasks *fairqueue.Queue[uint64, Task]
 }
 
 // startTask starts the next task that has not waited too long, and reports whether there was one.
-func (q *queue) startTask(now clock.Instant) bool {
-	for q.countTasks() > 0 {
+// It also returns true, with no start, once it has shed maxShedCount tasks.
+func (q *queue) startTask(now clock.Instant, maxShedCount int) bool {
+	for shedCount := 0; q.countTasks() > 0; {
+		if shedCount == maxShedCount {
+			return true
+		}
 		isLate := q.late.Len() > 0 && (q.isLateTurn || q.recent.Len() == 0)
 		tasks := &q.recent
 		if isLate {
@@ -115,6 +119,7 @@ func (q *queue) startTask(now clock.Instant) bool {
 			task.Timeout = task.LateTimeout
 			q.pushTask(now, &q.late, task)
 		default:
+			shedCount++
 			task.Run(now, q.newRefusal("the request waited for queue_delay=%s, limit=%s", wait.Round(time.Millisecond), task.Timeout))
 		}
 	}

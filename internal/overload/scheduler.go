@@ -23,6 +23,8 @@ const (
 	// MinOpenTurnLength keeps established streams from starving opens. maxTurnGrowth bounds a turn, as a multiple of the least.
 	MinOpenTurnLength = 8
 	maxTurnGrowth     = 32
+	// shedsPerStart refusals count as one task of a turn. A backlog that is shed at once stalls the input, and its sources repeat it at once.
+	shedsPerStart = 2
 )
 
 // AfterInput calls run later, as a step of its own, once the input that is ready now has been handled.
@@ -115,7 +117,7 @@ func (s *Scheduler) runTurn(now clock.Instant) {
 	s.adjustTurnLength(now.Sub(s.turnEndedAt))
 	s.startedCount = s.turnLength
 	for count := range s.turnLength {
-		if !s.startTask(now) {
+		if !s.startTask(now, shedsPerStart) {
 			s.startedCount = count
 			return
 		}
@@ -133,9 +135,16 @@ func (s *Scheduler) adjustTurnLength(round time.Duration) {
 	}
 	if round > max(cmp.Or(s.config.RoundDuration, defaultRoundDuration), min(s.passDuration*5/4, s.config.MaxRoundDuration)) {
 		s.turnLength = max(s.turnLength-s.turnLength/4, provenLength, s.config.MinTurnLength)
-	} else if s.countTasks() > 0 {
+	} else if s.countTasks() > 0 && !s.isTurnAtCapacity() {
 		s.turnLength = min(s.turnLength+1+s.turnLength/8, maxTurnGrowth*s.config.MinTurnLength)
 	}
+}
+
+// isTurnAtCapacity reports whether the tasks of one turn take MaxRoundDuration at the peak rate. Most of an open's work
+// arrives a round trip later, so short rounds until then do not show that a longer turn is affordable.
+func (s *Scheduler) isTurnAtCapacity() bool {
+	maxLength := s.peakRate * s.config.MaxRoundDuration.Seconds()
+	return maxLength > 0 && float64(s.turnLength) >= maxLength
 }
 
 // TakeNotice is TakeLoad for the ingress of an open. It returns each Load once for each path and binding.
