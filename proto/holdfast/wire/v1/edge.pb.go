@@ -727,8 +727,10 @@ type Welcome struct {
 	MaxKeepaliveMs uint32 `protobuf:"varint,135,opt,name=max_keepalive_ms,json=maxKeepaliveMs,proto3" json:"max_keepalive_ms,omitempty"`
 	// The controllers that answer the router.
 	ControllerIds []uint32 `protobuf:"varint,240,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A segment with protocol.FlagFinal has ended its circuit at this router, so the device sends no CloseChannel.
+	EndsFinalCircuits bool `protobuf:"varint,110,opt,name=ends_final_circuits,json=endsFinalCircuits,proto3" json:"ends_final_circuits,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -878,6 +880,13 @@ func (x *Welcome) GetControllerIds() []uint32 {
 		return x.ControllerIds
 	}
 	return nil
+}
+
+func (x *Welcome) GetEndsFinalCircuits() bool {
+	if x != nil {
+		return x.EndsFinalCircuits
+	}
+	return false
 }
 
 // Present makes token the connection's session. The router verifies it,
@@ -1851,7 +1860,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xc5\x05\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xf5\x05\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1873,7 +1882,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\x12\x18\n" +
 	"\ais_late\x18\xd3\x01 \x01(\bR\x06isLate\x12)\n" +
 	"\x10max_keepalive_ms\x18\x87\x01 \x01(\rR\x0emaxKeepaliveMs\x12&\n" +
-	"\x0econtroller_ids\x18\xf0\x01 \x03(\rR\rcontrollerIdsB\x0e\n" +
+	"\x0econtroller_ids\x18\xf0\x01 \x03(\rR\rcontrollerIds\x12.\n" +
+	"\x13ends_final_circuits\x18n \x01(\bR\x11endsFinalCircuitsB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\xea\x02\n" +

@@ -368,6 +368,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.DelayMs = m.DelayMs
 	r.IsLate = m.IsLate
 	r.MaxKeepaliveMs = m.MaxKeepaliveMs
+	r.EndsFinalCircuits = m.EndsFinalCircuits
 	if rhs := m.HasSession; rhs != nil {
 		tmpVal := *rhs
 		r.HasSession = &tmpVal
@@ -1548,6 +1549,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.GrantIndex != that.GrantIndex {
+		return false
+	}
+	if this.EndsFinalCircuits != that.EndsFinalCircuits {
 		return false
 	}
 	if this.HasLostMostLinks != that.HasLostMostLinks {
@@ -2959,6 +2963,18 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.EndsFinalCircuits {
+		i--
+		if m.EndsFinalCircuits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.GrantIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantIndex))
@@ -4489,6 +4505,9 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.GrantIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantIndex))
+	}
+	if m.EndsFinalCircuits {
+		n += 3
 	}
 	if m.HasLostMostLinks {
 		n += 3
@@ -6624,6 +6643,26 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsFinalCircuits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsFinalCircuits = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasLostMostLinks", wireType)
