@@ -103,3 +103,16 @@ func TestRouteDigestIgnoresLateIngress(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartOfLostEgressWithdrawsNoListenerAgain(t *testing.T) {
+	n := newReportedNetwork(t)
+	n.crash(5, 1, 2, 3)
+	if changes := n.collectAfter(2 * OverdueSilence); len(changes.Presence) != 1 {
+		t.Fatalf("changes = %v, expected the loss of the listener", changes)
+	}
+	n.collectAfter(2 * protocol.EgressRetention)
+	n.connect(5, testIncarnation+1)
+	if changes := n.collectAfter(2 * protocol.EgressRetention); len(changes.Presence) != 0 {
+		t.Errorf("changes = %v after the restart, expected no record", changes)
+	}
+}

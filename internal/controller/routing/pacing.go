@@ -44,16 +44,13 @@ func (q *recordQueue) release(now clock.Instant, credit *liveness.Credit, limit 
 
 // pacer holds the records that are not urgent.
 type pacer struct {
-	// arrivals take dials. departures were withdrawn after their loss was announced, and get what arrivals leave of their budget.
-	arrivals, departures recordQueue
-	// scores have changed only in what lateness changes.
-	scores                     recordQueue
+	// arrivals take dials, and scores have changed only in what lateness changes.
+	arrivals, scores           recordQueue
 	arrivalCredit, scoreCredit liveness.Credit
 }
 
 func (p *pacer) releaseRecords(now clock.Instant, released map[recordKey]struct{}) {
 	p.arrivals.release(now, &p.arrivalCredit, arrivalBudget, released)
-	p.departures.release(now, &p.arrivalCredit, arrivalBudget, released)
 	p.scores.release(now, &p.scoreCredit, scoreBudget, released)
 }
 

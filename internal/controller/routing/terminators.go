@@ -214,9 +214,8 @@ func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
 	if !removed.isOrphaned {
 		service.lostAt = service.changedAt
 	}
-	if removed.announcedState.liveness == discovery.Lost {
-		n.announcer.departures.add(removed.getRecordKey())
-	} else {
+	// Ingresses that know of the loss already rank the listener last, and their next ticket lacks it.
+	if isLossKnown := removed.isOrphaned && removed.announcedState.liveness == discovery.Lost; !isLossKnown {
 		n.markChanged(removed)
 	}
 	if key.host != 0 {
