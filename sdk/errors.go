@@ -34,7 +34,7 @@ var (
 // returns matches both the context's error and the last of these.
 var (
 	// ErrNoTerminator means that no host of the service is online, or not the one that the dial names.
-	// It ends the call after 0.3 s, unless the service has lost a host in the last 10 s, or the named host its routers.
+	// It ends the call after 0.3 s, unless the dial names no host and the service has lost one in the last 10 s.
 	ErrNoTerminator error = apierror.NoTerminator
 	// ErrNoPath means that no chain of links leads to a host.
 	ErrNoPath error = apierror.NoPath

@@ -47,14 +47,14 @@ func holdfast_list_services(client C.holdfast_handle, timeoutMs C.int64_t, cance
 }
 
 //export holdfast_dial
-func holdfast_dial(client C.holdfast_handle, service, destination *C.const_char, mode C.holdfast_dial_mode,
+func holdfast_dial(client C.holdfast_handle, service, host, destination *C.const_char, mode C.holdfast_dial_mode,
 	earlyData C.const_pointer, earlySize C.size_t, timeoutMs C.int64_t, cancellation C.holdfast_handle, failure *C.holdfast_error,
 ) C.holdfast_handle {
 	data, err := viewBytes(unsafe.Pointer(earlyData), uintptr(earlySize))
 	if err != nil {
 		return toHandle(0, err, failure)
 	}
-	request := capi.DialRequest{Service: C.GoString(service), Destination: C.GoString(destination), Mode: capi.DialMode(mode), EarlyData: data}
+	request := capi.DialRequest{Service: C.GoString(service), Host: C.GoString(host), Destination: C.GoString(destination), Mode: capi.DialMode(mode), EarlyData: data}
 	handle, err := table.Dial(capi.Handle(client), request, toLimit(timeoutMs, cancellation))
 	return toHandle(handle, err, failure)
 }

@@ -64,9 +64,10 @@ char *holdfast_list_services(holdfast_handle client, int64_t timeout_ms, holdfas
 
 /*
  * Returns a connection once a host has accepted it. early_data, of up to 256 KiB, travels with the dial.
- * destination is NULL, or the HOST:PORT of one of the service's addresses, and then early_size is 0.
+ * host is NULL, or the name of the identity to reach if the service is addressable.
+ * destination is NULL, or the HOST:PORT of one of the service's addresses. With either, early_size is 0.
  */
-holdfast_handle holdfast_dial(holdfast_handle client, const char *service, const char *destination, holdfast_dial_mode mode,
+holdfast_handle holdfast_dial(holdfast_handle client, const char *service, const char *host, const char *destination, holdfast_dial_mode mode,
                               const void *early_data, size_t early_size, int64_t timeout_ms, holdfast_handle cancellation, holdfast_error *error);
 
 /* Returns a listener for byte streams, once it is bound through a router. It then rebinds by itself. */

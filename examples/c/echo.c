@@ -11,7 +11,7 @@ enum { TIMEOUT_MS = 10000 };
 
 static int exchange_line(holdfast_handle client, const char *service, const char *line, holdfast_error *error) {
     char reply[4096];
-    holdfast_handle connection = holdfast_dial(client, service, NULL, HOLDFAST_DIAL_IDEMPOTENT, line, strlen(line), TIMEOUT_MS, 0, error);
+    holdfast_handle connection = holdfast_dial(client, service, NULL, NULL, HOLDFAST_DIAL_IDEMPOTENT, line, strlen(line), TIMEOUT_MS, 0, error);
     if (connection == 0) {
         return -1;
     }

@@ -81,15 +81,15 @@ func TestResolveEnforcesRanges(t *testing.T) {
 
 func TestLookupChoosesOneWinner(t *testing.T) {
 	services := []Service{
-		{"wide", mustParseRanges(t, "10.0.0.0/8 *.example", "")},
-		{"subnet", mustParseRanges(t, "10.20.0.0/24 *.site.example", "tcp/9000-9999 udp/161")},
-		{"z-narrow-port", mustParseRanges(t, "10.20.0.0/24", "tcp/9100")},
-		{"single", mustParseRanges(t, "10.20.0.7 db.site.example", "tcp/1-9999")},
-		{"WMS", mustParseRanges(t, "", "")},
-		{"lager-münchen", mustParseRanges(t, "", "")},
+		{Name: "wide", Ranges: mustParseRanges(t, "10.0.0.0/8 *.example", "")},
+		{Name: "subnet", Ranges: mustParseRanges(t, "10.20.0.0/24 *.site.example", "tcp/9000-9999 udp/161")},
+		{Name: "z-narrow-port", Ranges: mustParseRanges(t, "10.20.0.0/24", "tcp/9100")},
+		{Name: "single", Ranges: mustParseRanges(t, "10.20.0.7 db.site.example", "tcp/1-9999")},
+		{Name: "WMS", Ranges: mustParseRanges(t, "", "")},
+		{Name: "lager-münchen", Ranges: mustParseRanges(t, "", "")},
 	}
 	for site := 200; site > 0; site-- {
-		services = append(services, Service{fmt.Sprintf("site-%03d", site), mustParseRanges(t, "192.168.1.0/24", "")})
+		services = append(services, Service{Name: fmt.Sprintf("site-%03d", site), Ranges: mustParseRanges(t, "192.168.1.0/24", "")})
 	}
 	table := NewTable(services)
 	for dialed, expected := range map[string]string{
@@ -118,7 +118,7 @@ func TestLookupChoosesOneWinner(t *testing.T) {
 func TestAmbiguousZoneNameReachesNoService(t *testing.T) {
 	site, _ := ParseRanges([]string{"printer", "10.0.0.5"}, nil)
 	plain, _ := ParseRanges(nil, nil)
-	table := NewTable([]Service{{"WMS", plain}, {"wms", plain}, {"Payroll", plain}, {"site", site}, {"printer.site", plain}})
+	table := NewTable([]Service{{Name: "WMS", Ranges: plain}, {Name: "wms", Ranges: plain}, {Name: "Payroll", Ranges: plain}, {Name: "site", Ranges: site}, {Name: "printer.site", Ranges: plain}})
 	for name, expected := range map[string]string{
 		"WMS": "", "wms": "", "payroll": "Payroll", "printer.site": "", "10-0-0-5.site": "site", "site": "site",
 	} {
@@ -129,5 +129,28 @@ func TestAmbiguousZoneNameReachesNoService(t *testing.T) {
 	}
 	if exact, folded := table.FindService("WMS"), table.FindService("Wms"); exact.Name != "WMS" || folded != nil {
 		t.Errorf("FindService = %v for WMS and %v for Wms, expected WMS and nil", exact, folded)
+	}
+}
+
+func TestZoneNameSelectsHostOfAddressableService(t *testing.T) {
+	ranges := mustParseRanges(t, "", "tcp/22")
+	var services []Service
+	for _, name := range []string{"ssh", "east.ssh", "Lab", "lab"} {
+		services = append(services, Service{Name: name, Ranges: ranges, IsAddressable: true})
+	}
+	table := NewTable(append(services, Service{Name: "bastion.ssh", Ranges: ranges}))
+	for name, expected := range map[string]Route{
+		"Scanner-1.SSH": {Service: "ssh", Identity: "scanner-1"}, "10-0-0-5.ssh": {Service: "ssh", Identity: "10-0-0-5"},
+		"a.b.ssh": {Service: "ssh", Identity: "a.b"}, "a.east.ssh": {Service: "east.ssh", Identity: "a"}, "büro.ssh": {Service: "ssh", Identity: "büro"},
+		"ssh": {Service: "ssh"}, "bastion.ssh": {Service: "bastion.ssh"}, "a.lab": {}, "a.absent": {},
+	} {
+		host, _ := ParseHost(name + "." + Zone)
+		actual, _ := table.Lookup(TCP, Destination{Host: host, Port: 22})
+		if actual.Destination.Port = 0; actual != expected {
+			t.Errorf("Lookup(%s) = %+v, expected %+v", name, actual, expected)
+		}
+		if route, err := table.Lookup(TCP, Destination{Host: host, Port: 23}); err == nil {
+			t.Errorf("Lookup(%s) = %+v for port 23, expected an error", name, route)
+		}
 	}
 }

@@ -2,8 +2,8 @@ package address
 
 // ListServices returns the sorted names of the services with the most specific address that matches host, on any port.
 func (t *Table) ListServices(host Host) (names []string) {
-	if service, _ := t.parseZoneName(host.Name); service != nil {
-		return []string{service.Name}
+	if route, isFound := t.FindZoneRoute(host.Name); isFound {
+		return []string{route.Service}
 	}
 	for services := range t.listCandidates(host) {
 		for _, service := range services {

@@ -6,13 +6,14 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
-	"strings"
 )
 
 // Service is a service's name and ranges.
 type Service struct {
 	Name   string
 	Ranges Ranges
+	// IsAddressable says that each dial names a host.
+	IsAddressable bool
 }
 
 // Table finds the service for a destination among those that one identity may dial. It is immutable.
@@ -65,6 +66,8 @@ func (t *Table) IsAmbiguous(service string) bool { return len(t.byFoldedName[Fol
 // Route is the result of a lookup: what to dial.
 type Route struct {
 	Service string
+	// Identity is the name of the host of an addressable service, or "".
+	Identity string
 	// Destination has a zero Host if the client named only the service.
 	Destination Destination
 }
@@ -75,13 +78,14 @@ var ErrNotCovered = errors.New("no service covers the destination")
 // Lookup returns the route to destination. Besides the services' own addresses it knows
 // SERVICE.holdfast.internal, and ADDRESS.SERVICE.holdfast.internal for an address of one
 // particular service. There an IP address has hyphens for its dots or colons.
+// For an addressable service it knows HOST.SERVICE.holdfast.internal, with any HOST.
 // Its error is ErrNotCovered or a *TieError.
 func (t *Table) Lookup(network string, destination Destination) (Route, error) {
-	if service, host := t.parseZoneName(destination.Host.Name); service != nil {
-		if !service.Ranges.CoversPort(network, destination.Port) {
+	if route, isFound := t.FindZoneRoute(destination.Host.Name); isFound {
+		if route.Destination.Port = destination.Port; !t.Covers(network, route) {
 			return Route{}, ErrNotCovered
 		}
-		return Route{Service: service.Name, Destination: Destination{Host: host, Port: destination.Port}}, nil
+		return route, nil
 	}
 	for services := range t.listCandidates(destination.Host) {
 		if names := selectNarrowest(services, network, destination.Port); len(names) == 1 {
@@ -104,8 +108,8 @@ func (t *Table) HasHost(host Host) bool {
 	for range t.listCandidates(host) {
 		return true
 	}
-	service, _ := t.parseZoneName(host.Name)
-	return service != nil
+	_, isFound := t.FindZoneRoute(host.Name)
+	return isFound
 }
 
 // listCandidates yields the services of each pattern that matches host, most specific first.
@@ -132,41 +136,6 @@ func (t *Table) listCandidates(host Host) iter.Seq[[]*Service] {
 			}
 		}
 	}
-}
-
-// parseZoneName returns a nil service unless name is one of the two forms in Zone, and can be read in only one way.
-// Browsers and resolvers change a name's case, so that cannot select among services.
-func (t *Table) parseZoneName(name string) (found *Service, foundHost Host) {
-	relative, isInZone := strings.CutSuffix(name, "."+Zone)
-	if !isInZone {
-		return nil, Host{}
-	}
-	matchCount := 0
-	for offset := -1; offset < len(relative); offset++ {
-		if offset >= 0 && relative[offset] != '.' {
-			continue
-		}
-		host := parseZoneHost(relative[:max(offset, 0)])
-		for _, service := range t.byFoldedName[FoldName(relative[offset+1:])] {
-			if offset < 0 || service.Ranges.CoversHost(host) {
-				found, foundHost = service, host
-				matchCount++
-			}
-		}
-	}
-	if matchCount != 1 {
-		return nil, Host{}
-	}
-	return found, foundHost
-}
-
-func parseZoneHost(text string) Host {
-	for _, separator := range []string{".", ":"} {
-		if ip, err := netip.ParseAddr(strings.ReplaceAll(text, "-", separator)); err == nil {
-			return Host{IP: ip.Unmap()}
-		}
-	}
-	return Host{Name: text}
 }
 
 // ListSubnets returns every subnet and single IP address, sorted.

@@ -12,8 +12,8 @@ import (
 func TestLookupRefusesTie(t *testing.T) {
 	const addresses = "192.168.1.0/24 fd00::/64 *.site.example db.example"
 	table := NewTable([]Service{
-		{"west", mustParseRanges(t, addresses, "tcp/9100-9103 udp/161")}, {"east", mustParseRanges(t, addresses, "tcp/9102-9105 udp/161")},
-		{"wide", mustParseRanges(t, "192.168.0.0/16", "")}, {"repeated", mustParseRanges(t, "10.0.0.1 10.0.0.1/32", "")},
+		{Name: "west", Ranges: mustParseRanges(t, addresses, "tcp/9100-9103 udp/161")}, {Name: "east", Ranges: mustParseRanges(t, addresses, "tcp/9102-9105 udp/161")},
+		{Name: "wide", Ranges: mustParseRanges(t, "192.168.0.0/16", "")}, {Name: "repeated", Ranges: mustParseRanges(t, "10.0.0.1 10.0.0.1/32", "")},
 	})
 	for _, testCase := range []struct{ network, destination, expectedService string }{
 		{TCP, "192.168.1.50:9102", ""}, {UDP, "192.168.1.50:161", ""}, {TCP, "[fd00::]:9103", ""}, {TCP, "a.b.site.example:9102", ""},
@@ -32,7 +32,7 @@ func TestLookupRefusesTie(t *testing.T) {
 		}
 		_, suggestion, _ := strings.Cut(err.Error(), "such as ")
 		host, _ := ParseHost(suggestion)
-		if route, err := table.Lookup(testCase.network, Destination{host, destination.Port}); route != (Route{"east", destination}) {
+		if route, err := table.Lookup(testCase.network, Destination{host, destination.Port}); route != (Route{Service: "east", Destination: destination}) {
 			t.Errorf("the suggestion %s has route %v, %v; expected %s at east", suggestion, route, err, destination)
 		}
 	}
@@ -51,7 +51,7 @@ func TestFindTiesAgreesWithLookup(t *testing.T) {
 				first := 1 + random.IntN(portCount-3)
 				ports = append(ports, fmt.Sprintf("%s/%d-%d", []string{TCP, UDP}[random.IntN(2)], first, first+random.IntN(4)))
 			}
-			services = append(services, Service{fmt.Sprint("service-", index), mustParseRanges(t, "10.0.0.0/24", strings.Join(ports, " "))})
+			services = append(services, Service{Name: fmt.Sprint("service-", index), Ranges: mustParseRanges(t, "10.0.0.0/24", strings.Join(ports, " "))})
 			pointers = append(pointers, new(services[index]))
 		}
 		table, tiedNames := NewTable(services), map[string][]string{}

@@ -20,9 +20,10 @@ const (
 
 // DialRequest is the input of Dial. EarlyData is valid during the call only.
 type DialRequest struct {
-	Service, Destination string
-	Mode                 DialMode
-	EarlyData            []byte
+	// Host is empty unless Service is addressable.
+	Service, Host, Destination string
+	Mode                       DialMode
+	EarlyData                  []byte
 }
 
 // Enroll is sdk.Enroll.
@@ -79,8 +80,14 @@ func (r DialRequest) dial(ctx context.Context, client *sdk.Client) (*sdk.Conn, e
 	switch {
 	case r.Mode < DialStream || r.Mode > DialDatagram:
 		return nil, fmt.Errorf("%w: mode=%d is unknown", sdk.ErrInvalidArgument, r.Mode)
-	case hasEarlyData && (hasDestination || r.Mode == DialDatagram):
-		return nil, fmt.Errorf("%w: a flow of datagrams and a dial with a destination take no early data", sdk.ErrInvalidArgument)
+	case hasEarlyData && (r.Host+r.Destination != "" || r.Mode == DialDatagram):
+		return nil, fmt.Errorf("%w: a flow of datagrams and a dial with a host or a destination take no early data", sdk.ErrInvalidArgument)
+	case r.Host != "" && r.Mode == DialDatagram:
+		return client.DialHostDestination(ctx, r.Service, r.Host, "udp", r.Destination)
+	case r.Host != "" && hasDestination:
+		return client.DialHostDestination(ctx, r.Service, r.Host, "tcp", r.Destination)
+	case r.Host != "":
+		return client.DialHost(ctx, r.Service, r.Host)
 	case r.Mode == DialDatagram && hasDestination:
 		return client.DialDestination(ctx, r.Service, "udp", r.Destination)
 	case r.Mode == DialDatagram:

@@ -15,27 +15,36 @@ import (
 )
 
 func (a *application) newExplainCommand() *cobra.Command {
-	return &cobra.Command{
+	var host string
+	command := &cobra.Command{
 		Use: "explain IDENTITY [SERVICE]", Short: "Show whether a device can connect now, and if not, why", Args: cobra.RangeArgs(1, 2),
 		Long: "Show whether a device can connect now, and if not, why. SERVICE is a name, or a destination as [udp://]HOST:PORT.",
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			if slices.Contains(arguments, "") {
 				return newUsageError("IDENTITY or SERVICE is empty")
 			}
+			if host != "" && len(arguments) == 1 {
+				return newUsageError("--host needs SERVICE")
+			}
 			identity, service := arguments[0], strings.Join(arguments[1:], "")
-			response, err := api.Explain(ctx, identity, service)
+			response, err := api.ExplainHost(ctx, identity, service, host)
 			if err != nil {
 				return err
 			}
-			return a.writeResult(output.Object{response}, func(text *output.Text) { writeExplanation(text, response, identity, service) })
+			return a.writeResult(output.Object{response}, func(text *output.Text) { writeExplanation(text, response, identity, service, host) })
 		}),
 	}
+	command.Flags().StringVar(&host, "host", "", "name of the `HOST` of an addressable service")
+	return command
 }
 
-func writeExplanation(text *output.Text, response *apiv1.ExplainResponse, identity, service string) {
+func writeExplanation(text *output.Text, response *apiv1.ExplainResponse, identity, service, host string) {
 	cause := strings.ReplaceAll(response.Cause, "_", " ")
 	if response.Service != "" && response.Service != service {
 		service = fmt.Sprintf("%s (service %s)", service, response.Service)
+	}
+	if host != "" {
+		service = fmt.Sprintf("host %s of %s", host, service)
 	}
 	switch {
 	case service == "" && response.Connectable:

@@ -159,7 +159,7 @@ func formatAuditEvent(event *apiv1.AuditEvent) string {
 	if event.Count != 0 {
 		line += fmt.Sprintf(" count=%d", event.Count)
 	}
-	for _, field := range [][2]string{{"actor", event.Actor}, {"target", event.Target}, {"error", event.ErrorCode}, {"detail", event.Detail}} {
+	for _, field := range [][2]string{{"actor", event.Actor}, {"target", event.Target}, {"host", event.Host}, {"error", event.ErrorCode}, {"detail", event.Detail}} {
 		if field[1] != "" {
 			line += fmt.Sprintf(" %s=%q", field[0], field[1])
 		}

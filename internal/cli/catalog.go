@@ -32,7 +32,7 @@ func watchServices(ctx context.Context, overlay *sdk.Client, logger *slog.Logger
 func convertView(view sdk.View) intercept.View {
 	services := make([]intercept.Service, len(view.Services))
 	for index, service := range view.Services {
-		services[index] = intercept.Service{Name: service.Name, Addresses: service.Addresses, Ports: service.Ports}
+		services[index] = intercept.Service{Name: service.Name, Addresses: service.Addresses, Ports: service.Ports, IsAddressable: service.Addressable}
 	}
 	return intercept.View{Index: view.Index, Services: services, IsSigned: sdkhook.IsViewSigned(view), Controllers: sdkhook.ListViewControllers(view)}
 }
@@ -52,7 +52,8 @@ func buildSignedTable(view intercept.View, held signedTable, logger *slog.Logger
 		return signedTable{}, errUnsignedView
 	}
 	isEqual := func(a, b intercept.Service) bool {
-		return a.Name == b.Name && slices.Equal(a.Addresses, b.Addresses) && slices.Equal(a.Ports, b.Ports)
+		hasSameRanges := slices.Equal(a.Addresses, b.Addresses) && slices.Equal(a.Ports, b.Ports)
+		return a.Name == b.Name && a.IsAddressable == b.IsAddressable && hasSameRanges
 	}
 	if held.Table != nil && slices.EqualFunc(view.Services, held.services, isEqual) {
 		return held, nil

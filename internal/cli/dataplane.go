@@ -16,12 +16,19 @@ var manualAckOption sdk.Option = sdkhook.SetManualAck
 // newDialFunc adapts the SDK to package tunnel, which does not import it.
 func newDialFunc(overlay *sdk.Client) tunnel.DialFunc {
 	return func(ctx context.Context, network string, route address.Route) (net.Conn, error) {
-		conn, err := overlay.DialDestination(ctx, route.Service, network, route.Destination.String())
+		conn, err := dialRoute(ctx, overlay, network, route)
 		if err != nil {
 			return nil, err
 		}
 		return sdkhook.GetEndpointConn(conn), nil
 	}
+}
+
+func dialRoute(ctx context.Context, overlay *sdk.Client, network string, route address.Route) (*sdk.Conn, error) {
+	if route.Identity != "" {
+		return overlay.DialHostDestination(ctx, route.Service, route.Identity, network, route.Destination.String())
+	}
+	return overlay.DialDestination(ctx, route.Service, network, route.Destination.String())
 }
 
 // hostListener implements tunnel.Listener.

@@ -91,8 +91,8 @@ func (a *application) newHostCommand() *cobra.Command {
 	flags.DurationVar(&drainTimeout, "drain-timeout", defaultDrainTimeout, "time that open connections get to finish after SIGTERM")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		logger := a.newQueuedLogger()
-		listenOptions := []sdk.ListenOption{sdk.WithInstance(instance), sdk.WithRegion(region), sdk.WithManualAccept(), sdk.WithDatagrams()}
-		services, states, err := newHostedServices(overlay, backends, listenOptions, relay.NewPortFile(a.identityFile+".ports", a.identityFile, logger), logger)
+		listenOptions := []sdk.ListenOption{sdk.WithInstance(instance), sdk.WithRegion(region)}
+		services, states, err := a.newHostedServices(overlay, backends, listenOptions, logger)
 		if err != nil {
 			return err
 		}
@@ -229,7 +229,11 @@ func findOnlyProtocol(backends []relay.Options, service string) string {
 }
 
 // newHostedServices joins the backends of each service.
-func newHostedServices(overlay *sdk.Client, backends []relay.Options, listenOptions []sdk.ListenOption, portFile *relay.PortFile, logger *slog.Logger) (services []tunnel.HostedService, states []*serviceState, err error) {
+func (a *application) newHostedServices(
+	overlay *sdk.Client, backends []relay.Options, listenOptions []sdk.ListenOption, logger *slog.Logger,
+) (services []tunnel.HostedService, states []*serviceState, err error) {
+	listenOptions = append(listenOptions, sdk.WithManualAccept(), sdk.WithDatagrams())
+	portFile := relay.NewPortFile(a.identityFile+".ports", a.identityFile, logger)
 	for _, options := range backends {
 		state := &serviceState{name: options.Service}
 		options.Logger, options.PortFile = logger, portFile

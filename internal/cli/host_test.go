@@ -56,9 +56,9 @@ func TestEveryHostFlagTakesEffect(t *testing.T) {
 
 func TestEveryProxyFlagTakesEffect(t *testing.T) {
 	for _, testCase := range []struct{ services, addresses, expected string }{
-		{"a b", ":1 udp://:2", "[{a tcp :1} {b udp :2}]"},
-		{"a", ":1 udp://:1", "[{a tcp :1} {a udp :1}]"},
-		{"", ":1 :2", "[{ tcp :1} { tcp :2}]"},
+		{"a b", ":1 udp://:2", "[{a  tcp :1} {b  udp :2}]"},
+		{"a", ":1 udp://:1", "[{a  tcp :1} {a  udp :1}]"},
+		{"", ":1 :2", "[{  tcp :1} {  tcp :2}]"},
 		{"a b", ":1", "one for each"},
 		{"", "udp://:1", "TCP only"},
 		{"a", "http://:1", "unknown scheme"},
@@ -67,6 +67,16 @@ func TestEveryProxyFlagTakesEffect(t *testing.T) {
 		entries, err := parseProxyEntries(strings.Fields(testCase.services), strings.Fields(testCase.addresses), testCase.services == "")
 		if actual := fmt.Sprint(entries, err); !strings.Contains(actual, testCase.expected) {
 			t.Errorf("%+v: result = %s", testCase, actual)
+		}
+	}
+}
+
+func TestHostFlagsPairWithListenFlags(t *testing.T) {
+	for hosts, expected := range map[string]string{"a": "a a", "a b": "a b", "a b c": "expected one for each", "a !": `--host "!" has`} {
+		entries := make([]proxyEntry, 2)
+		err := assignHosts(entries, strings.Fields(hosts))
+		if actual := fmt.Sprint(entries[0].host, " ", entries[1].host, " ", err); !strings.Contains(actual, expected) {
+			t.Errorf("hosts=%q: result = %q, expected %q", hosts, actual, expected)
 		}
 	}
 }

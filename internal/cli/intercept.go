@@ -92,9 +92,9 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	for _, name := range []string{"interface", "dns-listen", "gateways", "exempt", "udp-server", "restore-dns", "external-resolver", "remove"} {
 		command.MarkFlagsMutuallyExclusive("tun-socket", name)
 	}
-	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
+	a.setOverlayRun(command, a.addServeFlag(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		return serveTunnel(ctx, opened, overlay, options)
-	}, sdk.WithNetwork(&network), manualAckOption).prepareProviderCall = network.traceRequests
+	}), sdk.WithNetwork(&network), manualAckOption).prepareProviderCall = network.traceRequests
 
 	command.AddCommand(a.newResolverCommand())
 

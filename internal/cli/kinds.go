@@ -40,9 +40,9 @@ var kinds = []kind{
 		func(identity *apiv1.Identity) []any {
 			return []any{identity.Name, identity.Attributes, len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked(), formatRole(identity)}
 		}),
-	newStoredKind("service", "services", apiv1.Kind_KIND_SERVICE, "NAME ATTRIBUTES ADDRESSES PORTS", (*apiv1.Object).GetService,
+	newStoredKind("service", "services", apiv1.Kind_KIND_SERVICE, "NAME ATTRIBUTES ADDRESSES PORTS ADDRESSABLE", (*apiv1.Object).GetService,
 		func(service *apiv1.Service) []any {
-			return []any{service.Name, service.Attributes, service.Addresses, service.Ports}
+			return []any{service.Name, service.Attributes, service.Addresses, service.Ports, service.Addressable}
 		}),
 	newStoredKind("policy", "policies", apiv1.Kind_KIND_POLICY, "NAME ACTION IDENTITIES TARGETS", (*apiv1.Object).GetPolicy,
 		func(policy *apiv1.Policy) []any {

@@ -40,6 +40,7 @@ func (a *application) newPingCommand() *cobra.Command {
 	}
 	count := command.Flags().IntP("count", "c", 3, "number of circuits")
 	route := command.Flags().Int("route", 0, "test only route 1 or 2 (default: the faster one)")
+	host := command.Flags().String("host", "", "name of the `HOST` of an addressable service")
 	command.PreRun = func(*cobra.Command, []string) { a.setDefaultLogLevel(slog.LevelWarn) }
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, arguments []string) error {
 		if *count < 1 || *count > maxPingCount {
@@ -50,6 +51,9 @@ func (a *application) newPingCommand() *cobra.Command {
 		} else if *route > 0 {
 			ctx = sdk.WithOneRoute(ctx, *route == 2)
 		}
+		if err := checkName("--host", *host); err != nil && command.Flags().Changed("host") {
+			return err
+		}
 		api, err := apiclient.Open(a.identityFile, apiclient.Options{Controller: a.controller})
 		if err != nil {
 			return err
@@ -57,7 +61,7 @@ func (a *application) newPingCommand() *cobra.Command {
 		defer api.Close()
 		replies := make([]pingReply, *count)
 		var target pingTarget
-		if target, replies[0], err = pingArgument(ctx, overlay, api, arguments[0]); err != nil {
+		if target, replies[0], err = pingArgument(ctx, overlay, api, arguments[0], *host); err != nil {
 			return err
 		}
 		for index := 1; index < len(replies); index++ {
@@ -77,8 +81,8 @@ func (a *application) newPingCommand() *cobra.Command {
 }
 
 // pingArgument makes the first probe. A service's name needs no list of services, unless the name is denied.
-func pingArgument(ctx context.Context, overlay *sdk.Client, api *apiclient.Client, text string) (pingTarget, pingReply, error) {
-	named := pingTarget{address.Route{Service: text}, address.TCP}
+func pingArgument(ctx context.Context, overlay *sdk.Client, api *apiclient.Client, text, host string) (pingTarget, pingReply, error) {
+	named := pingTarget{address.Route{Service: text, Identity: host}, address.TCP}
 	var denial error
 	if store.ValidateName("SERVICE", text) == nil && !strings.Contains(text, ":") {
 		reply, err := pingService(ctx, overlay, api, named)
@@ -92,6 +96,10 @@ func pingArgument(ctx context.Context, overlay *sdk.Client, api *apiclient.Clien
 		return named, pingReply{}, cmp.Or(denial, err)
 	}
 	target, err := resolvePingTarget(table.Table, text)
+	if host != "" && target.Identity != "" {
+		return target, pingReply{}, newUsageError("%q names a host, so it takes no --host", text)
+	}
+	target.Identity += host
 	if err != nil || target == named && denial != nil {
 		return target, pingReply{}, cmp.Or(err, denial)
 	}

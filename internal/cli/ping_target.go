@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -18,10 +17,10 @@ type pingTarget struct {
 }
 
 func (t pingTarget) dial(ctx context.Context, overlay *sdk.Client) (*sdk.Conn, error) {
-	if t.network == address.TCP && t.Destination.Port == 0 {
+	if t.network == address.TCP && t.Destination.Port == 0 && t.Identity == "" {
 		return overlay.Dial(ctx, t.Service)
 	}
-	return overlay.DialDestination(ctx, t.Service, t.network, t.Destination.String())
+	return dialRoute(ctx, overlay, t.network, t.Route)
 }
 
 // resolvePingTarget takes [udp://]NAME[:PORT], where NAME is a service's name or address.
@@ -46,8 +45,8 @@ func resolvePingTarget(table *address.Table, text string) (pingTarget, error) {
 		return pingTarget{address.Route{Service: name}, network}, checkUnlistedName(name, destination.Host)
 	}
 	if destination.Port == 0 {
-		if service := table.FindService(strings.TrimSuffix(destination.Host.Name, "."+address.Zone)); service != nil {
-			return pingTarget{address.Route{Service: service.Name}, network}, nil
+		if route, isFound := table.FindZoneRoute(destination.Host.Name); isFound && route.Destination.Host.IsZero() {
+			return pingTarget{route, network}, nil
 		}
 		return pingTarget{}, newUsageError("%q is an address of a service, expected HOST:PORT", name)
 	}

@@ -13,8 +13,11 @@ import (
 // A command therefore has to recognize by itself an argument that is no service's name.
 
 // checkServiceName returns a usage error unless a service could have the name in --service.
-func checkServiceName(name string) error {
-	if err := store.ValidateName("--service", name); err != nil {
+func checkServiceName(name string) error { return checkName("--service", name) }
+
+// checkName returns a usage error unless an object could have the name in flag.
+func checkName(flag, name string) error {
+	if err := store.ValidateName(flag, name); err != nil {
 		return newUsageError("%s", apierror.ToProto(err).Message)
 	}
 	return nil

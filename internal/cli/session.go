@@ -96,8 +96,8 @@ func (a *application) newServicesCommand() *cobra.Command {
 			}
 			defer a.refreshControllers(ctx, api)
 			return a.printListing(newListing(response.Index, response.Services, func(service *apiv1.DialableService) []any {
-				return []any{service.Name, service.Attributes, service.Addresses, service.Ports}
-			}), "NAME ATTRIBUTES ADDRESSES PORTS")
+				return []any{service.Name, service.Attributes, service.Addresses, service.Ports, service.Addressable}
+			}), "NAME ATTRIBUTES ADDRESSES PORTS ADDRESSABLE")
 		}),
 	}
 	addLinearizableFlag(command, &request.Linearizable)

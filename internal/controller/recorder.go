@@ -189,8 +189,7 @@ func (r *recorder) recordEvent(event routerapi.AuditEvent) {
 	if event.Service != "" && errors.Is(event.Err, apierror.PermissionDenied) {
 		r.devices.RecordDenial(event.Identity, event.Service)
 	}
-	isFailedDial := errors.Is(event.Err, apierror.NoTerminator) || errors.Is(event.Err, apierror.NoPath)
-	if !r.audit.HasReceiver(event.Kind) || isFailedDial && !r.failedDials.admit(time.Now(), event.Identity, event.Service) {
+	if !r.audit.HasReceiver(event.Kind) || routerapi.IsFailedDial(event.Err) && !r.failedDials.admit(time.Now(), event.Identity, event.Service, event.Host) {
 		return
 	}
 	if event.Identity == "" {
@@ -202,6 +201,6 @@ func (r *recorder) recordEvent(event routerapi.AuditEvent) {
 	}
 	r.audit.Record(&apiv1.AuditEvent{
 		Type: event.Kind, Actor: cmp.Or(event.Identity, event.Router), Target: event.Service, Detail: detail, Index: event.Index, Count: uint64(event.Count),
-		Identity: event.Identity, Service: event.Service, Router: event.Router, OperationId: event.OperationID,
+		Identity: event.Identity, Service: event.Service, Host: event.Host, Router: event.Router, OperationId: event.OperationID,
 	}, event.Err)
 }

@@ -13,17 +13,17 @@ type repeatFilter struct {
 	// mutex is a leaf.
 	mutex     sync.Mutex
 	clearedAt time.Time
-	isSeen    map[[2]string]bool
+	isSeen    map[[3]string]bool
 }
 
-// admit returns true once in each window for a pair of names.
-func (f *repeatFilter) admit(now time.Time, identity, service string) bool {
+// admit returns true once in each window for the same names.
+func (f *repeatFilter) admit(now time.Time, identity, service, host string) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if now.Sub(f.clearedAt) >= repeatWindow {
-		f.clearedAt, f.isSeen = now, map[[2]string]bool{}
+		f.clearedAt, f.isSeen = now, map[[3]string]bool{}
 	}
-	key := [2]string{identity, service}
+	key := [3]string{identity, service, host}
 	wasSeen := f.isSeen[key]
 	f.isSeen[key] = true
 	return !wasSeen

@@ -23,9 +23,9 @@ const (
 	maxPayloadSize, maxControlSize = 64 << 10, 256
 )
 
-// ForwardDatagrams gives each sender to socket its own flow to service, until ctx ends or the socket is closed.
+// ForwardDatagrams gives each sender to socket its own flow to route, until ctx ends or the socket is closed.
 // A reply comes from the local address that its flow was sent to, which a connected client requires.
-func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, service string, dial DialFunc, logger *slog.Logger) error {
+func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, route address.Route, dial DialFunc, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
@@ -35,7 +35,7 @@ func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, service string, 
 	_ = ipv6.NewPacketConn(socket).SetControlMessage(ipv6.FlagDst, true)
 	flows := &Flows{
 		Dial:      dial,
-		FindRoute: func(FlowKey) (address.Route, bool) { return address.Route{Service: service}, true },
+		FindRoute: func(FlowKey) (address.Route, bool) { return route, true },
 		Reply: func(key FlowKey, payload []byte) {
 			// A broadcast or multicast address is no valid source.
 			if _, _, err := socket.WriteMsgUDPAddrPort(payload, encodeSource(key.Destination.Addr()), key.Source); err != nil {

@@ -49,6 +49,9 @@ func (dial DialFunc) dialWithTimeout(ctx context.Context, network string, route 
 func (dial DialFunc) DialFor(ctx context.Context, client netip.AddrPort, network string, route address.Route, logger *slog.Logger) (net.Conn, error) {
 	conn, err := dial.dialWithTimeout(ctx, network, route)
 	if err == nil && !isLocalAddress(client.Addr()) {
+		if route.Identity != "" {
+			logger = logger.With("host", route.Identity)
+		}
 		logger.Info("connected for another machine", "client", client.String(), "service", route.Service, "network", network, "destination", route.Destination.String())
 	}
 	return conn, err

@@ -48,7 +48,9 @@ func requireDialAfterFailure(t *testing.T, serve func(dial DialFunc) error) {
 func TestForwardOutlastsAcceptErrors(t *testing.T) {
 	listener := &failingListener{listenLoopback(t), []error{syscall.EMFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EPROTO, syscall.EHOSTUNREACH}}
 	dialAddress(t, listener.Addr())
-	requireDialAfterFailure(t, func(dial DialFunc) error { return Forward(t.Context(), listener, "wms", dial, discardLogger) })
+	requireDialAfterFailure(t, func(dial DialFunc) error {
+		return Forward(t.Context(), listener, address.Route{Service: "wms"}, dial, discardLogger)
+	})
 }
 
 func TestForwardDatagramsOutlastsReadErrors(t *testing.T) {
@@ -59,7 +61,9 @@ func TestForwardDatagramsOutlastsReadErrors(t *testing.T) {
 	// An expired deadline fails each read, as a shortage of kernel memory does.
 	_ = socket.SetReadDeadline(time.Unix(1, 0))
 	time.AfterFunc(4*socketRetryDelay, func() { _ = socket.SetReadDeadline(time.Time{}) })
-	requireDialAfterFailure(t, func(dial DialFunc) error { return ForwardDatagrams(t.Context(), socket, "clock", dial, discardLogger) })
+	requireDialAfterFailure(t, func(dial DialFunc) error {
+		return ForwardDatagrams(t.Context(), socket, address.Route{Service: "clock"}, dial, discardLogger)
+	})
 }
 
 func TestHostRetriesTransientBindFailure(t *testing.T) {

@@ -98,7 +98,7 @@ func TestReplyComesFromTheAddressThatWasDialed(t *testing.T) {
 	skipWithoutLoopbackSubnet(t)
 	for _, network := range []string{"udp", "udp4"} {
 		socket := mustSucceed(net.ListenUDP(network, nil))
-		go ForwardDatagrams(t.Context(), socket, "clock", dialEchoPipe, discardLogger) //nolint:errcheck // Ends with the test.
+		go ForwardDatagrams(t.Context(), socket, address.Route{Service: "clock"}, dialEchoPipe, discardLogger) //nolint:errcheck // Ends with the test.
 		requireEcho(t, dialAddress(t, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 5), Port: socket.LocalAddr().(*net.UDPAddr).Port}))
 	}
 }

@@ -24,13 +24,13 @@ const (
 	socketRetryDelay = 50 * time.Millisecond
 )
 
-// Forward joins each connection of listener to a new connection to service.
+// Forward joins each connection of listener to a new connection to route.
 // It returns after ctx ends or the listener is closed, and its connections have ended.
 // The end of ctx aborts open connections; closing the listener does not.
-func Forward(ctx context.Context, listener net.Listener, service string, dial DialFunc, logger *slog.Logger) error {
+func Forward(ctx context.Context, listener net.Listener, route address.Route, dial DialFunc, logger *slog.Logger) error {
 	return serveConnections(ctx, listener, MaxConnections, logger, func(ctx context.Context, incoming net.Conn, _ func()) net.Conn {
 		relay.SetResetOnClose(incoming, true)
-		outgoing, err := dial.DialFor(ctx, getClientAddress(incoming), address.TCP, address.Route{Service: service}, logger)
+		outgoing, err := dial.DialFor(ctx, getClientAddress(incoming), address.TCP, route, logger)
 		if err != nil {
 			logger.Warn("dial failed", "client", incoming.RemoteAddr().String(), "error", err)
 			relay.Abort(incoming)

@@ -49,7 +49,7 @@ func TestListenersShareDescriptorsOfProcess(t *testing.T) {
 	var conns []net.Conn
 	for range 2 {
 		listener := listenLoopback(t)
-		forwarders.Go(func() { _ = Forward(t.Context(), listener, "wms", dialEchoPipe, discardLogger) })
+		forwarders.Go(func() { _ = Forward(t.Context(), listener, address.Route{Service: "wms"}, dialEchoPipe, discardLogger) })
 		for range limit - 1 {
 			conns = append(conns, dialAddress(t, listener.Addr()))
 			requireEcho(t, conns[len(conns)-1])

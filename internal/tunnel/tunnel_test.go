@@ -61,7 +61,7 @@ func TestForwardResetsClientWhenDialFails(t *testing.T) {
 	listener := listenLoopback(t)
 	conn := dialAddress(t, listener.Addr())
 	dial := func(context.Context, string, address.Route) (net.Conn, error) { return nil, apierror.NoTerminator }
-	go func() { _ = Forward(t.Context(), listener, "wms", dial, discardLogger) }()
+	go func() { _ = Forward(t.Context(), listener, address.Route{Service: "wms"}, dial, discardLogger) }()
 	if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("ReadAll error = %v, expected ECONNRESET", err)
 	}

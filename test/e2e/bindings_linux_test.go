@@ -141,6 +141,7 @@ func TestBindingBehavesLikeASocket(t *testing.T) {
 			t.Parallel()
 			command := newProgram(t, append(install(t), resolveSource(t, "testdata/bindings/"+source))...)
 			c := startDevCluster(t)
+			c.applyManifest(`{"kind": "Service", "name": "status", "attributes": ["warehouse"], "addressable": true}`).requireExit(0)
 			pauseNodes(c.findNode("edge-3"))
 			token := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--for", "visitor")).Token
 			command.Env = append(command.Env, "SCANNER_IDENTITY="+c.resolveIdentity("scanner"), "SERVER_IDENTITY="+c.resolveIdentity("server"), "VISITOR_TOKEN="+token)

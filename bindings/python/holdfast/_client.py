@@ -61,6 +61,7 @@ class Client:
         *,
         idempotent: bool = False,
         datagram: bool = False,
+        host: str = "",
         destination: str = "",
         timeout: float | None = _DEFAULT_TIMEOUT,
         cancellation: Cancellation | None = None,
@@ -68,11 +69,12 @@ class Client:
         """Returns a connection once a host has accepted it. timeout limits only the dial.
 
         early_data travels with the dial. It reaches at most one host, at most once, unless it is idempotent.
+        host is the name of the identity to reach, if the service is addressable.
         destination is the HOST:PORT of one of the service's addresses.
         """
         mode = _DATAGRAM if datagram else _IDEMPOTENT if idempotent else _STREAM
         data = memoryview(early_data).tobytes()
-        arguments = self._handle, encode_text(service), encode_text(destination), mode, data, len(data)
+        arguments = self._handle, encode_text(service), encode_text(host), encode_text(destination), mode, data, len(data)
         return Connection(call_once("dial", *arguments, timeout=timeout, cancellation=cancellation, discard=_discard_connection), self)
 
     def listen(self, service: str, *, timeout: float | None = _DEFAULT_TIMEOUT, cancellation: Cancellation | None = None) -> Listener:

@@ -26,7 +26,7 @@ _SIGNATURES: dict[str, list[Any]] = {
     "enroll": [c_int, c_char_p, c_char_p, c_char_p, c_int64, _HANDLE, _FAILURE],
     "open": [_HANDLE, c_char_p, c_char_p, _FAILURE],
     "list_services": [c_void_p, _HANDLE, c_int64, _HANDLE, _FAILURE],
-    "dial": [_HANDLE, _HANDLE, c_char_p, c_char_p, c_int, c_char_p, c_size_t, c_int64, _HANDLE, _FAILURE],
+    "dial": [_HANDLE, _HANDLE, c_char_p, c_char_p, c_char_p, c_int, c_char_p, c_size_t, c_int64, _HANDLE, _FAILURE],
     "listen": [_HANDLE, _HANDLE, c_char_p, c_int64, _HANDLE, _FAILURE],
     "accept": [_HANDLE, _HANDLE, c_int64, _FAILURE],
     "set_healthy": [c_int, _HANDLE, c_int, _FAILURE],

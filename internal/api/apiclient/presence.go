@@ -66,8 +66,13 @@ func callWithHostedServices[Response any](ctx context.Context, c *Client, countU
 
 // Explain tells why identity can or cannot connect to service, which may be empty.
 func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.ExplainResponse, error) {
+	return c.ExplainHost(ctx, identity, service, "")
+}
+
+// ExplainHost is Explain for one host of an addressable service.
+func (c *Client) ExplainHost(ctx context.Context, identity, service, host string) (*apiv1.ExplainResponse, error) {
 	response, err := callWithHostedServices(ctx, c, (*apiv1.ExplainResponse).GetUnconfirmedServiceCount, func(hostedServices []string) (*apiv1.ExplainResponse, error) {
-		request := &apiv1.ExplainRequest{Identity: identity, Service: service, MinIndex: c.Index(), HostedServices: hostedServices}
+		request := &apiv1.ExplainRequest{Identity: identity, Service: service, Host: host, MinIndex: c.Index(), HostedServices: hostedServices}
 		return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ExplainResponse, error) {
 			return e.config.Explain(ctx, request)
 		}, compareExplanations, hasSameVerdicts)

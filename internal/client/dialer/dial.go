@@ -289,6 +289,10 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 	}
 	if t.hasOnlyUnreachable() {
 		d.err = apierror.New(apierror.Unavailable, "no host of service %q answers", t.name)
+		if t.host != "" {
+			d.err = apierror.New(apierror.Unavailable, "host %q of service %q does not answer", t.host, t.name)
+			t.requestOffer(now, d.err)
+		}
 		return false
 	}
 	d.awaitsOffer = true

@@ -31,7 +31,23 @@ func (dialer *Dialer) removeIdleHosts(now clock.Instant) {
 // isHostOffline reports whether the controllers have found the named host offline, and no other router is likely to know better.
 // Such hosts are often off, so a search for each would keep the device connecting to routers.
 func (t *target) isHostOffline() bool {
-	return t.host != "" && apierror.HasReason(t.resolveErr, apiv1.ErrorReason_ERROR_REASON_HOST_OFFLINE) && !t.dialer.selector.IsPartitionLikely()
+	return isOfflineError(t.resolveErr) && !t.dialer.selector.IsPartitionLikely()
+}
+
+func isOfflineError(err error) bool {
+	return apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_HOST_OFFLINE)
+}
+
+// failOpensIfOffline ends the unanswered opens if err, the outcome of a resolve, says that their named host is offline. Their dials ask again.
+func (t *target) failOpensIfOffline(now clock.Instant, err error) {
+	if !isOfflineError(err) {
+		return
+	}
+	for _, c := range t.dialer.listChannels(t.dialer.selector.Ingress()) {
+		if d := c.dial; d != nil && d.target == t && d.isLeaving && !d.isCommitted() {
+			c.stream.Fail(now, err)
+		}
+	}
 }
 
 // needsNewLocation reports whether the dial should end its open, and ask where its named host is now.

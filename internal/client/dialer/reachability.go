@@ -22,8 +22,9 @@ func (t *target) isGone(binding uint64) bool {
 }
 
 // awaitsReturn reports whether the waiting dials have had an offer of their own, whose listeners are all unreachable.
+// Dials to a named host keep asking instead, because nobody announces that it has gone offline.
 func (t *target) awaitsReturn() bool {
-	return t.hasOnlyUnreachable() && !slices.ContainsFunc(t.waiting, func(d *dial) bool { return d.awaitsOffer || d.startedAt > t.offeredAt })
+	return t.host == "" && t.hasOnlyUnreachable() && !slices.ContainsFunc(t.waiting, func(d *dial) bool { return d.awaitsOffer || d.startedAt > t.offeredAt })
 }
 
 func (t *target) hasOnlyUnreachable() bool {

@@ -189,6 +189,7 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 			d.awaitsRanges = errors.Is(err, failure.ErrMoved)
 		}
 		t.applyOffer(now, offer, err)
+		t.failOpensIfOffline(now, err)
 		if err == nil && skipsCache && !t.isAuthorized() {
 			// No controller has answered.
 			t.grant = dialer.session.FindGrant(t.serviceID)

@@ -69,7 +69,7 @@ func (s *Server) ListServices(ctx context.Context, request *apiv1.ListServicesRe
 	}
 	response := &apiv1.ListServicesResponse{Index: reply.Index, Services: make([]*apiv1.DialableService, len(view.Services))}
 	for index, entry := range view.Services {
-		response.Services[index] = &apiv1.DialableService{Name: entry.Name, Attributes: entry.Attributes, Addresses: entry.Addresses, Ports: entry.Ports}
+		response.Services[index] = &apiv1.DialableService{Name: entry.Name, Attributes: entry.Attributes, Addresses: entry.Addresses, Ports: entry.Ports, Addressable: entry.Addressable}
 	}
 	return response, nil
 }

@@ -14,5 +14,5 @@ func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*a
 		return nil, err
 	}
 	view.ConfirmServices(request.HostedServices)
-	return view.Explain(request.Identity, request.Service), nil
+	return view.ExplainHost(request.Identity, request.Service, request.Host), nil
 }

@@ -159,3 +159,8 @@ func BenchmarkSummarizeNetwork(b *testing.B) {
 		SummarizeNetwork(newView(snapshot, fakeNetwork{links: links}), nil)
 	}
 }
+
+func (fakeNetwork) ListHostTerminators(ids.Service, ids.Identity) []routing.TerminatorStatus {
+	return nil
+}
+func (fakeNetwork) CountBoundHosts(ids.Service) int { return 0 }

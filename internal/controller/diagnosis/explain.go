@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ type explainer struct {
 	device   presence.Device
 	// service is 0 if the request names none.
 	service ids.Service
+	// hostName is that of the host of an addressable service, or "".
+	hostName string
 	// protocol is that of the destination, or "" if the request names none.
 	protocol string
 	// routers are those that the identity may use, and that are online.
@@ -41,7 +44,13 @@ const noPolicyStep = "An admin can give the identity an attribute that a dial po
 
 // Explain tells why the named identity can or cannot connect to target: a service's name, a destination, or "" for all of its services.
 func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
-	serviceName, tie := v.resolveService(identityName, target)
+	return v.ExplainHost(identityName, target, "")
+}
+
+// ExplainHost is Explain for the named host of an addressable service. hostName may be empty.
+func (v *View) ExplainHost(identityName, target, hostName string) *apiv1.ExplainResponse {
+	route, tie := v.resolveService(identityName, target)
+	serviceName := route.Service
 	response := &apiv1.ExplainResponse{Index: v.Snapshot.Index(), Controller: v.controller, Connectable: true}
 	e := &explainer{View: v, response: response, service: ids.Service(v.Snapshot.ServiceByName(serviceName).GetId())}
 	if serviceName != target {
@@ -83,11 +92,13 @@ func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
 	if e.service == 0 {
 		e.checkUplinks()
 		e.checkServices()
+	} else if name := cmp.Or(hostName, route.Identity); name != "" || v.isAddressable(e.service) {
+		e.checkNamedHost(name)
 	} else if tie == nil {
 		e.checkPath(e.checkHosts())
 	}
 	e.checkLease()
-	if !response.Connectable && len(v.silent) > 0 && v.assumeSilentRoutersRun().Explain(identityName, target).Connectable {
+	if !response.Connectable && len(v.silent) > 0 && v.assumeSilentRoutersRun().ExplainHost(identityName, target, hostName).Connectable {
 		e.attributeFailuresToSilence()
 	}
 	return response

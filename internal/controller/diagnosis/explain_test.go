@@ -222,3 +222,6 @@ func TestExplainNamesTheMissingCondition(t *testing.T) {
 		}
 	}
 }
+
+func (*world) ListHostTerminators(ids.Service, ids.Identity) []routing.TerminatorStatus { return nil }
+func (*world) CountBoundHosts(ids.Service) int                                          { return 0 }

@@ -138,3 +138,6 @@ func (f *fleet) FindPath(ingress ids.Router, service ids.Service, _ string) ([]i
 	}
 	return nil, apierror.NoPath
 }
+
+func (*fleet) ListHostTerminators(ids.Service, ids.Identity) []routing.TerminatorStatus { return nil }
+func (*fleet) CountBoundHosts(ids.Service) int                                          { return 0 }

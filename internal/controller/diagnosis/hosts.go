@@ -106,7 +106,13 @@ func (v *View) indexHosts() {
 	for record := range v.Snapshot.TerminatorRecords() {
 		addHost(hostKey{service: ids.Service(record.ServiceId), identity: ids.Identity(record.HostId)}, ids.Router(record.RouterId)).terminatorCount++
 	}
-	for _, announced := range v.network.ListTerminators() {
+	terminators := v.network.ListTerminators()
+	if named := v.namedHost; named.identity != 0 {
+		byKey[named] = &host{hostKey: named, isDisabled: v.Snapshot.HostSettings(named.service, named.identity).GetDisabled()}
+		v.hosts[named.service] = []*host{byKey[named]}
+		terminators = slices.Concat(terminators, v.network.ListHostTerminators(named.service, named.identity))
+	}
+	for _, announced := range terminators {
 		key := hostKey{service: announced.Service, identity: announced.Host}
 		if announced.Host == 0 {
 			key.terminator = v.Snapshot.Terminator(announced.Instance)
@@ -133,7 +139,7 @@ func (v *View) indexHosts() {
 		}
 	}
 	for _, uncommitted := range v.devices.ListHosts() {
-		if _, exists := v.Snapshot.Identity(uncommitted.Identity); exists {
+		if _, exists := v.Snapshot.Identity(uncommitted.Identity); exists && !v.isAddressable(uncommitted.Service) {
 			addHost(hostKey{service: uncommitted.Service, identity: uncommitted.Identity}, uncommitted.Router)
 		}
 	}
@@ -142,7 +148,7 @@ func (v *View) indexHosts() {
 // ReadServiceState says whether service has a host that takes new circuits from other sites.
 func (v *View) ReadServiceState(service ids.Service) apiv1.ServiceState {
 	switch hosts := v.listHosts(service); {
-	case slices.ContainsFunc(hosts, v.isReachable) || v.isHeardElsewhere(service):
+	case slices.ContainsFunc(hosts, v.isReachable) || v.isHeardElsewhere(service) || v.countBoundHosts(service) > 0:
 		return apiv1.ServiceState_SERVICE_STATE_ONLINE
 	case len(hosts) == 0:
 		return apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED
@@ -155,6 +161,9 @@ type HostCounts struct{ Total, Online, Reachable, Terminators int }
 
 // CountHosts counts the hosts that service has or has had.
 func (v *View) CountHosts(service ids.Service) (counts HostCounts) {
+	if count := v.countBoundHosts(service); count > 0 && v.namedHost.service != service {
+		return HostCounts{Total: count, Online: count, Reachable: count}
+	}
 	for _, found := range v.listHosts(service) {
 		counts.Total++
 		counts.Terminators += found.terminatorCount

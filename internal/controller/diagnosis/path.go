@@ -74,7 +74,7 @@ func (e *explainer) checkPath(hostStep *apiv1.ExplainStep) {
 		e.fail("path", hostStep.Cause, "there is no host to route to", "")
 		return
 	}
-	path, failure := e.findPath(ingresses, e.service)
+	path, failure := e.findPath(ingresses, e.service, e.hostName)
 	if failure == nil {
 		details := []string{strings.Join(e.Snapshot.FormatRouterNames(path), " > ")}
 		e.pass("path", strings.Join(append(details, e.describeAvoidedIngresses(ingresses)...), "; "))

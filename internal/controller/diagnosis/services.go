@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -14,15 +15,16 @@ import (
 
 var errDirectLink = errors.New("only a direct link could join the routers, and no controller knows whether they reach each other")
 
-// resolveService returns the service that text names. If text is a destination instead, it returns the service that the
+// resolveService returns the route to the service that text names. If text is a destination instead, it returns the service that the
 // identity's tunnel would select or, if none covers it, one that would win among all. Otherwise it returns text.
 // If the tunnel would refuse a tie, it returns that too, and the first of its services.
-func (v *View) resolveService(identityName, text string) (string, *address.TieError) {
+func (v *View) resolveService(identityName, text string) (address.Route, *address.TieError) {
 	// After an error both return zero values.
 	network, rest, _ := address.SplitScheme(text)
 	destination, _ := address.ParseDestination(rest)
-	if destination.Port == 0 || v.Snapshot.ServiceByName(text) != nil {
-		return text, nil
+	named := address.Route{Service: text}
+	if destination.Port == 0 && !strings.HasSuffix(address.FoldName(text), address.Zone) || v.Snapshot.ServiceByName(text) != nil {
+		return named, nil
 	}
 	identity, _ := v.Snapshot.IdentityByName(identityName)
 	var granted, all []address.Service
@@ -32,17 +34,24 @@ func (v *View) resolveService(identityName, text string) (string, *address.TieEr
 			granted = append(granted, all[len(all)-1])
 		}
 	}
-	route, err := address.NewTable(granted).Lookup(network, destination)
+	lookUp := func(services []address.Service) (address.Route, error) {
+		table := address.NewTable(services)
+		if route, isFound := table.FindZoneRoute(address.FoldName(rest)); isFound {
+			return route, nil
+		}
+		return table.Lookup(network, destination)
+	}
+	route, err := lookUp(granted)
 	if tie, isTie := errors.AsType[*address.TieError](err); isTie {
-		return tie.Services[0], tie
+		return address.Route{Service: tie.Services[0]}, tie
 	}
 	if err != nil {
-		route, err = address.NewTable(all).Lookup(network, destination)
+		route, err = lookUp(all)
 	}
 	if tie, isTie := errors.AsType[*address.TieError](err); isTie {
-		return tie.Services[0], nil
+		return address.Route{Service: tie.Services[0]}, nil
 	}
-	return cmp.Or(route.Service, text), nil
+	return cmp.Or(route, named), nil
 }
 
 // judgeAddresses returns nil unless the identity's tunnel cannot use some addresses of its services.
@@ -91,7 +100,7 @@ func (e *explainer) checkServices() {
 			continue
 		}
 		e.grantCount++
-		if e.isHeardElsewhere(id) {
+		if e.isHeardElsewhere(id) || e.countBoundHosts(id) > 0 {
 			continue
 		}
 		if e.IsUnconfirmed(id) {
@@ -99,7 +108,7 @@ func (e *explainer) checkServices() {
 		}
 		if len(e.listHosts(id)) == 0 {
 			unhosted = append(unhosted, service.Name)
-		} else if _, err := e.findPath(ingresses, id); err != nil {
+		} else if _, err := e.findPath(ingresses, id, ""); err != nil {
 			response.UnreachableServices = append(response.UnreachableServices, service.Name)
 		}
 	}
@@ -117,13 +126,13 @@ func (e *explainer) checkServices() {
 }
 
 // findPath returns the path from the first of ingresses that has one, or errDirectLink with a path that may not exist.
-func (v *View) findPath(ingresses []ids.Router, service ids.Service) (path []ids.Router, err error) {
+func (v *View) findPath(ingresses []ids.Router, service ids.Service, hostName string) (path []ids.Router, err error) {
 	if v.CountHosts(service).Online == 0 {
 		return nil, apierror.NoTerminator
 	}
 	var directPath []ids.Router
 	for _, ingress := range ingresses {
-		path, err = v.network.FindPath(ingress, service, "")
+		path, err = v.network.FindPath(ingress, service, hostName)
 		if err == nil && !v.needsDirectLink(path) {
 			return path, nil
 		}

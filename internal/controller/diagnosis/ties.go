@@ -24,7 +24,7 @@ const tieStep = "Dial ADDRESS.SERVICE." + address.Zone + ", or have an admin nar
 // parseService requires that the store has validated service.
 func parseService(service *apiv1.Service) *address.Service {
 	ranges, _ := address.ParseRanges(service.Addresses, service.Ports)
-	return &address.Service{Name: service.Name, Ranges: ranges}
+	return &address.Service{Name: service.Name, Ranges: ranges, IsAddressable: service.Addressable}
 }
 
 // describeTies describes the addresses at which candidates tie for some identity.

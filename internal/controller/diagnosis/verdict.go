@@ -33,6 +33,8 @@ var causeHeadlines = map[string]string{
 	"login_refused":    "its login was refused",
 	"id_token":         "its user must log in",
 	"never_hosted":     "the service has never been hosted",
+	"unknown_host":     "no host of the service has that name",
+	"not_addressable":  "the service takes no name of a host",
 	"host_down":        "the host is down",
 	"wrong_protocol":   "the host serves another protocol",
 	"no_path":          "there is no path to the host",
@@ -57,6 +59,8 @@ func (e *explainer) judgeExplanation() *apiv1.Verdict {
 			return &apiv1.Verdict{Severity: warning, Headline: headline, Detail: failed.Detail, NextStep: failed.NextStep}
 		}
 		return &apiv1.Verdict{Severity: critical, Headline: "Cannot connect: " + causeHeadlines[failed.Cause], Detail: failed.Detail, NextStep: failed.NextStep}
+	case e.hostName != "":
+		return &apiv1.Verdict{Severity: good, Headline: "Can connect to this host"}
 	case e.service != 0:
 		return &apiv1.Verdict{Severity: good, Headline: "Can connect to this service"}
 	case len(response.UnreachableServices) > 0:
@@ -83,6 +87,9 @@ func (e *explainer) formatExplainStep(service string) string {
 // JudgeService takes the number of identities that may dial service.
 func (v *View) JudgeService(service ids.Service, clientCount uint32) *apiv1.Verdict {
 	hosts, counts := v.DescribeHosts(service, 0, 1), v.CountHosts(service)
+	if v.isAddressable(service) {
+		return judgeAddressableService(counts.Total)
+	}
 	if len(hosts) == 0 {
 		return &apiv1.Verdict{Headline: "Never hosted", NextStep: neverHostedStep}
 	}

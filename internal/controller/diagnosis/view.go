@@ -28,7 +28,10 @@ const (
 type Network interface {
 	ListRouters() []routing.RouterStatus
 	ListLinks() []routing.LinkStatus
+	// ListTerminators omits those of addressable services, which the next two methods describe.
 	ListTerminators() []routing.TerminatorStatus
+	ListHostTerminators(service ids.Service, host ids.Identity) []routing.TerminatorStatus
+	CountBoundHosts(service ids.Service) int
 	// FindPath returns the route of a dial through ingress, or NO_TERMINATOR or NO_PATH. host is empty unless the service is addressable.
 	FindPath(ingress ids.Router, service ids.Service, host string) ([]ids.Router, error)
 }
@@ -47,6 +50,8 @@ type View struct {
 	silent []ids.Router
 	// hostedServices holds the argument of ConfirmServices.
 	hostedServices map[ids.Service]bool
+	// namedHost is the one host of an addressable service that listHosts has, or zero.
+	namedHost hostKey
 	// topology, hosts and avoidances are nil until they are first needed.
 	avoidances []*Avoidance
 	topology   *Topology

@@ -68,11 +68,14 @@ type Host struct {
 	Router   ids.Router
 }
 
-// RecordHosts remembers the Hosts in a report of router.
+// RecordHosts remembers the Hosts in a report of router, except those of addressable services, which are too many.
 func (t *Table) RecordHosts(snapshot *store.Snapshot, router ids.Router, report *wirev1.PresenceReport) {
 	nowMs := t.readTimeMs()
 	for _, announced := range report.Terminators {
 		host := Host{ids.Service(announced.ServiceId), ids.Identity(announced.HostId), router}
+		if snapshot.Service(host.Service).GetAddressable() {
+			continue
+		}
 		if !announced.Online || !snapshot.CanBind(host.Identity, host.Service) || snapshot.HasTerminatorRecord(host.Service, host.Identity, router, announced.Instance) {
 			continue
 		}

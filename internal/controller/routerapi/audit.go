@@ -42,8 +42,8 @@ type AuditEvent struct {
 	// CertificateName is the name of IdentityID that the router has verified, if the identity does not exist.
 	CertificateName string
 	Router          string
-	// Service is as the device wrote it, and may not exist.
-	Service string
+	// Service and Host are as the device wrote them, and may not exist.
+	Service, Host string
 	// Count is the number of circuits of a takeover or a revocation.
 	Count int
 	Index uint64
@@ -64,14 +64,14 @@ type requestOrigin struct {
 }
 
 // auditDecision reports logins, renewals, denials, and dials that found no host.
-func (g *Gateway) auditDecision(state *decision.State, operation string, device *wirev1.Device, origin requestOrigin, service string, err error) {
+func (g *Gateway) auditDecision(state *decision.State, operation string, device *wirev1.Device, origin requestOrigin, service, host string, err error) {
 	event := AuditEvent{Kind: AuditDenial, Operation: operation, Router: origin.routerName, Index: state.Snapshot.Index(), Err: err}
 	switch code := apierror.CodeOf(err); {
 	case code == 0 && operation == "login":
 		event.Kind = AuditLogin
 	case code == 0 && operation == "renew":
 		event.Kind = AuditRenewal
-	case operation == "dial" && (code == apierror.NoTerminator || code == apierror.NoPath):
+	case operation == "dial" && IsFailedDial(err):
 	case code != apierror.PermissionDenied && code != apierror.Unauthenticated:
 		return
 	}
@@ -81,12 +81,19 @@ func (g *Gateway) auditDecision(state *decision.State, operation string, device 
 	event.IdentityID = ids.Identity(device.GetIdentityId())
 	identity, _ := state.Snapshot.Identity(event.IdentityID)
 	event.Identity, event.Service = identity.Name, strings.Clone(service[:min(len(service), maxAuditedNameLength)])
+	event.Host = strings.Clone(host[:min(len(host), maxAuditedNameLength)])
 	if name := device.GetName(); identity.Name == "" {
 		event.CertificateName = strings.Clone(name[:min(len(name), maxAuditedNameLength)])
 	}
 	event.HasBadCredentials = err != nil && operation == "login" && identity.HasKey(device.GetPublicKey()) &&
 		state.Allows(&decision.Access{Client: decision.NewParty(&identity), Ingress: ids.Router(state.Snapshot.RouterByName(origin.routerName).GetId())})
 	g.options.Audit(event)
+}
+
+// IsFailedDial reports whether err, the outcome of a dial, says that a permitted caller has found no host.
+func IsFailedDial(err error) bool {
+	code := apierror.CodeOf(err)
+	return code == apierror.NoTerminator || code == apierror.NoPath || code == apierror.NotFound
 }
 
 // auditLostCircuits moves the records of router to the audit log. It requires router.mutex.

@@ -30,7 +30,7 @@ func (c *Connection) confirmSessions(state *decision.State, message *wirev1.Rout
 		confirmation, err := c.confirmSession(state, check)
 		if err != nil {
 			reply.Sessions[i] = &wirev1.SessionVerdict{Error: apierror.ToProto(state.AddIndex(err))}
-			g.auditDecision(state, "confirm", check.Device, requestOrigin{routerName: c.peer.Name}, "", err)
+			g.auditDecision(state, "confirm", check.Device, requestOrigin{routerName: c.peer.Name}, "", "", err)
 			continue
 		}
 		remainingSize -= len(confirmation.AttributeStatement)

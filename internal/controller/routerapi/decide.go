@@ -134,7 +134,7 @@ func (c *Connection) decideDial(state *decision.State, message *wirev1.RouterMes
 		return nil, err
 	}
 	if dial.HasFailed {
-		g.auditDecision(state, "dial", dial.Device, requestOrigin{routerName: c.peer.Name}, dial.Service, apierror.New(apierror.NoPath, "no host of the service answers"))
+		g.auditDecision(state, "dial", dial.Device, requestOrigin{routerName: c.peer.Name}, dial.Service, dial.Host, apierror.New(apierror.NoPath, "no host of the service answers"))
 	}
 	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
 	offer, err := batch.BuildOffer(service, dial.Host, ids.Binding(dial.Binding))

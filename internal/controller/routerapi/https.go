@@ -66,7 +66,7 @@ func runScheduled[Reply any](ctx context.Context, g *Gateway, name string, peer 
 		if err == nil {
 			state := g.ReadState()
 			reply, err = decide(&state, device)
-			g.auditDecision(&state, name, device, requestOrigin{}, "", err)
+			g.auditDecision(&state, name, device, requestOrigin{}, "", "", err)
 		}
 		result <- err
 	}

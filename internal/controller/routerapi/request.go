@@ -146,7 +146,8 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 		if id := ids.Service(r.message.GetDial().GetServiceId()); id != 0 && err != nil {
 			service = state.Snapshot.FormatServiceName(id)
 		}
-		c.gateway.auditDecision(state, r.operation.name, r.device, requestOrigin{c.peer.Name, c.hello.GetIncarnation(), r.message.CallId}, service, err)
+		origin := requestOrigin{c.peer.Name, c.hello.GetIncarnation(), r.message.CallId}
+		c.gateway.auditDecision(state, r.operation.name, r.device, origin, service, r.message.GetDial().GetHost(), err)
 	}
 	if err != nil {
 		reply = newErrorMessage(err)

@@ -21,6 +21,14 @@ func (g *Gateway) ListLinks() []routing.LinkStatus {
 	return g.network.ListLinks(g.network.UpdatePlan(g.options.Store.Current()))
 }
 
+// ListHostTerminators is as in routing.Network.
+func (g *Gateway) ListHostTerminators(service ids.Service, host ids.Identity) []routing.TerminatorStatus {
+	return g.network.ListHostTerminators(new(g.ReadState()), service, host)
+}
+
+// CountBoundHosts is as in routing.Network.
+func (g *Gateway) CountBoundHosts(service ids.Service) int { return g.network.CountBoundHosts(service) }
+
 // ListTerminators returns the announced terminators in no particular order.
 func (g *Gateway) ListTerminators() []routing.TerminatorStatus {
 	state := g.ReadState()

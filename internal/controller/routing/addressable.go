@@ -22,14 +22,40 @@ func (n *Network) selectHost(state *decision.State, id ids.Service, host string)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var listeners []*listener
-	if service := n.findService(id); service != nil && owner.host != 0 && isAddressable(state, id) {
-		listeners = service.listeners[owner]
+	if owner.host != 0 && isAddressable(state, id) {
+		listeners = n.findListeners(id)[owner]
 	}
 	return n.buildSelection(state, id, slices.Values(listeners))
 }
 
-// newOfflineError returns the NO_TERMINATOR of a ticket that names a host. It has a retry delay only
-// while the host's routers have just failed, because a host that has left by itself is seldom about to return.
+// ListHostTerminators is ListTerminators for one host of an addressable service.
+func (n *Network) ListHostTerminators(state *decision.State, id ids.Service, host ids.Identity) (statuses []TerminatorStatus) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, shared := range n.findListeners(id)[listenerOwner{host: host}] {
+		for _, announced := range shared.terminators {
+			statuses = announced.appendStatus(statuses, state)
+		}
+	}
+	return statuses
+}
+
+// CountBoundHosts counts the hosts that some router has last reported a listener of, also if that router has failed since.
+func (n *Network) CountBoundHosts(id ids.Service) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.findListeners(id))
+}
+
+// findListeners requires Network.mutex. It returns nil if the service has no state.
+func (n *Network) findListeners(id ids.Service) listenerIndex {
+	if service := n.findService(id); service != nil {
+		return service.listeners
+	}
+	return nil
+}
+
+// newOfflineError returns the NO_TERMINATOR of a ticket that names a host. It has no retry delay, because no other host could take the dial.
 func (b *TicketBatch) newOfflineError(offer *Offer) error {
 	condition := "is offline"
 	if slices.ContainsFunc(offer.listed, func(member rankedCandidate) bool { return member.egresses[0].isPresent }) {
@@ -37,8 +63,5 @@ func (b *TicketBatch) newOfflineError(offer *Offer) error {
 	}
 	err := apierror.New(apierror.NoTerminator, "host %q of service %q %s", offer.Ticket.Host, offer.Ticket.ServiceName, condition).WithIndex(b.state.Snapshot.Index())
 	err.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_OFFLINE
-	if slices.ContainsFunc(offer.listed, rankedCandidate.mayReturn) {
-		err.RetryAfter = hostRetryDelay
-	}
 	return err
 }

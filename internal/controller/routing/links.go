@@ -298,9 +298,10 @@ func (n *Network) listUplinks(router *routerState) (uplinks []uplink) {
 }
 
 // endsNoRoute reports whether the router is known to be on no route but its own: it is no transit router, and its process has had no terminator.
+// Addressable ones do not count: every site has some, and the few ingresses that use them hear of a lost link from its other end.
 func (r *routerState) endsNoRoute() bool {
 	isReportCurrent := r.reporter != nil && r.hasReported
-	return !r.isTransit && isReportCurrent && !r.isEgress.Load()
+	return !r.isTransit && isReportCurrent && !r.isAnnouncedEgress
 }
 
 // noteNewLink tells only router of its new uplink, if that is on no other router's routes.
@@ -313,11 +314,12 @@ func (n *Network) noteNewLink(router *routerState) {
 }
 
 // updateEgressRole follows each PresenceReport. A restarted egress has links before it has terminators, so those are news only now.
-func (n *Network) updateEgressRole(router *routerState) {
+func (n *Network) updateEgressRole(router *routerState, report *wirev1.PresenceReport) {
 	isEgress := router.reportedVersion != 0 || len(router.terminators) > 0
-	if wasEgress := router.isEgress.Swap(isEgress); isEgress && !wasEgress {
-		n.notices.HasNewLinks = true
-	}
+	router.isEgress.Store(isEgress)
+	isAnnounced := isEgress && !report.HasOnlyAddressable
+	n.notices.HasNewLinks = n.notices.HasNewLinks || isAnnounced && !router.isAnnouncedEgress
+	router.isAnnouncedEgress = isAnnounced
 }
 
 // TakeOwnNewLinks reports whether the router has got an uplink since the last call, of which no other router is told.

@@ -67,6 +67,8 @@ type routerState struct {
 	load atomic.Pointer[wirev1.Heartbeat]
 	// isEgress says that the router has, or that its process has had, a terminator.
 	isEgress atomic.Bool
+	// isAnnouncedEgress is isEgress without the terminators of addressable services.
+	isAnnouncedEgress bool
 	// hasOwnNewLinks is Changes.has_new_links for this router alone, until TakeOwnNewLinks.
 	hasOwnNewLinks atomic.Bool
 

@@ -51,7 +51,7 @@ func (n *Network) publishSlowLinks() {
 	for id, router := range n.slowRouters {
 		if n.findRouter(id) != router {
 			delete(n.slowRouters, id)
-		} else if router.isTransit || len(router.terminators) > 0 {
+		} else if router.isTransit || router.isAnnouncedEgress && len(router.terminators) > 0 {
 			links = append(links, n.listSlowLinksOf(router.view.Load())...)
 		}
 	}

@@ -135,7 +135,7 @@ func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 			network.removeTerminators(router, func(announced *terminator) bool { return !listed[announced.key] && !announced.isOrphaned })
 		}
 		router.reportedVersion = max(router.reportedVersion, report.Version)
-		network.updateEgressRole(router)
+		network.updateEgressRole(router, report)
 	})
 	return err
 }

@@ -159,13 +159,14 @@ func compareLinks(a, b LinkStatus) int {
 	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 }
 
-// ListTerminators describes the terminators in no particular order. It omits those of a closed listener.
+// ListTerminators describes the terminators in no particular order. It omits those of a closed listener, and of an addressable service.
 func (n *Network) ListTerminators(state *decision.State) (statuses []TerminatorStatus) {
-	n.visitRouters(slices.Collect(n.routers.Load().All()), func(router *routerState) {
-		for _, announced := range router.terminators {
-			statuses = announced.appendStatus(statuses, state)
-		}
-	})
+	for _, service := range n.services.Range {
+		// The mutex is held for one service at a time, so that tickets do not wait for the whole list.
+		n.mutex.Lock()
+		statuses = append(statuses, service.(*serviceState).describeTerminators(state)...)
+		n.mutex.Unlock()
+	}
 	return statuses
 }
 

@@ -38,6 +38,8 @@ type Egress struct {
 	presenceTimer clock.Timer
 	// presenceVersion is that of the last change.
 	presenceVersion uint64
+	// hasOnlyAddressable is as in PresenceReport.
+	hasOnlyAddressable bool
 	// recentLosses holds the latest lost routers, oldest first.
 	recentLosses []routerLoss
 	// slowHosts holds the hosts whose score is avoided.

@@ -220,6 +220,7 @@ func (e *Egress) enforceSessions(now clock.Instant) {
 // queuePresence gives presence, which no report may refer to yet, the next version.
 func (e *Egress) queuePresence(now clock.Instant, presence *wirev1.Presence) {
 	e.presenceVersion++
+	e.hasOnlyAddressable = presence.IsAddressable && (e.hasOnlyAddressable || e.presenceVersion == 1)
 	presence.Version = e.presenceVersion
 	e.unreported = append(e.unreported, presence)
 	e.Timers.ScheduleBy(&e.presenceTimer, now)
@@ -243,7 +244,7 @@ func (e *Egress) ReportPresence(session *controllers.Session) {
 // sendPresence marks only the first batch as full, and sends that even if it is empty. Only the last has a version.
 func (e *Egress) sendPresence(send func(protocol.Flags, *wirev1.RouterMessage), isFull bool, terminators []*wirev1.Presence) {
 	for ; isFull || len(terminators) > 0; isFull = false {
-		report := &wirev1.PresenceReport{Full: isFull, Terminators: terminators[:min(len(terminators), maxPresenceBatchSize)]}
+		report := &wirev1.PresenceReport{Full: isFull, HasOnlyAddressable: e.hasOnlyAddressable, Terminators: terminators[:min(len(terminators), maxPresenceBatchSize)]}
 		if terminators = terminators[len(report.Terminators):]; len(terminators) == 0 {
 			report.Version = e.presenceVersion
 		}

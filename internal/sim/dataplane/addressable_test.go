@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -22,6 +23,13 @@ func (d *device) dialAnyHost(service string, shape pattern) *transfer {
 		shape.hostName = drawItem(d.world, d.listHosts(service)...).name
 	}
 	return d.dial(service, shape)
+}
+
+func (c *controller) countAddressableTerminators() (count int) {
+	for _, host := range c.listHosts(c.addressableService) {
+		count += len(c.gateway.ListHostTerminators(ids.Service(1+slices.Index(serviceNames, host.service)), host.id))
+	}
+	return count
 }
 
 // leaveRouters takes d out of reach of the routers with routerIDs until undo. They notice at once unless isSilent.
@@ -152,7 +160,16 @@ func TestHostAtSameRouterNeedsNoController(t *testing.T) {
 
 func TestOfflineHostFailsWithinOneSecond(t *testing.T) {
 	stops := map[string]func(*script){
-		"exited":    func(s *script) { s.host.crash(stateExited) },
+		"exited": func(s *script) { s.host.crash(stateExited) },
+		"exited beside a failed router": func(s *script) {
+			s.findRouter(3).crash(stateExited)
+			s.host.crash(stateExited)
+		},
+		"lost its last routers": func(s *script) {
+			s.host.crash(stateSilent)
+			s.findRouter(3).crash(stateExited)
+			s.findRouter(4).crash(stateExited)
+		},
 		"closed":    func(s *script) { s.host.runStep(s.host.listener.Close) },
 		"unhealthy": func(s *script) { s.host.runStep(func(now clock.Instant) { s.host.listener.SetHealthy(now, false) }) },
 	}
@@ -173,6 +190,31 @@ func TestOfflineHostFailsWithinOneSecond(t *testing.T) {
 				s.waitUntil("the host has bound", 5*time.Second, func() bool { return s.host.listener != nil })
 				s.expectHostRequest(s.host, time.Second)
 			})
+		}
+	}
+}
+
+// The ticket and the offer may each be from any stage of the move.
+func TestHostThatExitsAfterLossOfItsRoutersFailsWithinOneSecond(t *testing.T) {
+	for _, ingressID := range []int{1, 2} {
+		for delay := time.Duration(0); delay <= 6*time.Second; delay = 2*delay + 10*time.Millisecond {
+			for _, pause := range []time.Duration{0, 20 * time.Millisecond} {
+				t.Run(fmt.Sprint(ingressID, " ", delay, " ", pause), func(t *testing.T) {
+					s := newScript(t, func(s *script) {
+						s.addressableService = "alpha"
+						s.client, s.host = s.addDevice("", ingressID, 3-ingressID), s.addDevice("alpha", 3, 4, 2)
+					})
+					opened := s.openStream(nameHost(s.host, idlePattern))
+					s.runFor(6 * time.Second)
+					s.findRouter(3).crash(stateExited)
+					s.findRouter(4).crash(stateExited)
+					opened.client.write(100)
+					s.runFor(delay)
+					s.host.crash(stateExited)
+					s.runFor(pause)
+					s.expectPromptFailure(s.host.name, apierror.NoTerminator, "is offline")
+				})
+			}
 		}
 	}
 }
@@ -245,6 +287,20 @@ func TestStreamSurvivesMovesOfItsHost(t *testing.T) {
 	}
 }
 
+// Only the two ends of the link are told.
+func TestStreamToNamedHostSurvivesLossOfEgressLinks(t *testing.T) {
+	s := newAddressableScript(t)
+	opened := s.openStream(nameHost(s.host, idlePattern))
+	for range 4 {
+		undo := s.cut([]*process{s.findHop(opened, -1).process}, []*process{s.findHop(opened, -2).process}, false)
+		s.expectDelivery(opened.client, 500*time.Millisecond)
+		s.expectDelivery(opened.hosts[0], 500*time.Millisecond)
+		s.runFor(10 * time.Second)
+		s.expectHostRequest(s.host, 300*time.Millisecond)
+		defer undo()
+	}
+}
+
 func TestDialFindsHostThatHasMovedSinceItsTicket(t *testing.T) {
 	s := newAddressableScript(t)
 	s.expectHostRequest(s.host, time.Second)
@@ -256,11 +312,12 @@ func TestDialFindsHostThatHasMovedSinceItsTicket(t *testing.T) {
 func TestBindsAreNeitherAnnouncedNorLogged(t *testing.T) {
 	s := newAddressableScript(t)
 	s.expectHostRequest(s.hosts[0], time.Second)
+	s.runFor(20 * time.Second)
 	for _, c := range s.controllers {
 		c.filter = func(conn *connection, sent frame) {
 			message := new(wirev1.ControllerMessage)
-			if sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil && len(message.GetStatus().GetChanges().GetPresence()) > 0 {
-				t.Errorf("%s announces %v to %s", c.name, message.GetStatus().Changes.Presence, conn.peer.owner.name)
+			if sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil && message.GetStatus().GetChanges() != nil {
+				t.Errorf("%s announces %v to %s", c.name, message.GetStatus().Changes, conn.peer.owner.name)
 			}
 			conn.queue(sent)
 		}

@@ -175,7 +175,7 @@ func (w *world) checkLeaks() {
 		w.fail(invariantLeak, "the egresses hold %d terminators, expected %d to %d", terminatorCount, offeredCount, attachedCount)
 	}
 	for _, c := range w.controllers {
-		if count := len(c.gateway.ListTerminators()); !c.isRemoved && count != offeredCount {
+		if count := len(c.gateway.ListTerminators()) + c.countAddressableTerminators(); !c.isRemoved && count != offeredCount {
 			w.fail(invariantLeak, "%s holds %d terminators, expected %d", c.name, count, offeredCount)
 		}
 	}

@@ -106,8 +106,8 @@ func startFixture(t *testing.T, nameServers ...netip.AddrPort) *fixture {
 
 func (f *fixture) setServices(names ...string) {
 	f.SetView(View{IsSigned: true, Services: slices.DeleteFunc([]Service{
-		{"printers", []string{"*.site.example", "10.20.0.0/24", "fd20::/64"}, []string{"tcp/9100", "udp/161"}},
-		{"offline", []string{"10.30.0.1"}, nil},
+		{Name: "printers", Addresses: []string{"*.site.example", "10.20.0.0/24", "fd20::/64"}, Ports: []string{"tcp/9100", "udp/161"}},
+		{Name: "offline", Addresses: []string{"10.30.0.1"}},
 	}, func(service Service) bool { return !slices.Contains(names, service.Name) })})
 }
 
@@ -271,8 +271,8 @@ func TestDNSAnswersServicesAndForwardsOtherNames(t *testing.T) {
 
 func TestRemovedAddressOrPortResetsConnection(t *testing.T) {
 	for name, remaining := range map[string]Service{
-		"address": {"printers", []string{"10.20.0.8"}, []string{"tcp/9100"}},
-		"port":    {"printers", []string{"10.20.0.7"}, []string{"tcp/80"}},
+		"address": {Name: "printers", Addresses: []string{"10.20.0.8"}, Ports: []string{"tcp/9100"}},
+		"port":    {Name: "printers", Addresses: []string{"10.20.0.7"}, Ports: []string{"tcp/80"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
@@ -294,7 +294,7 @@ func TestMovedAddressLeavesItsFormerService(t *testing.T) {
 	_, _ = flow.Write([]byte("before"))
 	former := f.accept("printers 10.20.0.7:161")
 	mustSucceed(former.Read(make([]byte, 16)))
-	f.SetView(View{IsSigned: true, Services: []Service{{"new", []string{"10.20.0.7"}, []string{"tcp/9100", "udp/161"}}}})
+	f.SetView(View{IsSigned: true, Services: []Service{{Name: "new", Addresses: []string{"10.20.0.7"}, Ports: []string{"tcp/9100", "udp/161"}}}})
 	_, _ = flow.Write([]byte("after"))
 	if received, err := io.ReadAll(former); len(received) > 0 || err != nil {
 		t.Fatalf("the former server got %q, %v; expected the flow's end", received, err)

@@ -23,17 +23,17 @@ func findAnsweredService(t *testing.T, services ...Service) string {
 }
 
 func TestNameWithTwoMeaningsReachesNeitherService(t *testing.T) {
-	short := Service{"wms", []string{"wms"}, []string{"tcp/80"}}
+	short := Service{Name: "wms", Addresses: []string{"wms"}, Ports: []string{"tcp/80"}}
 	for _, testCase := range []struct {
 		name, expected string
 		services       []Service
 	}{
 		{"short name alone", "wms", []Service{short}},
-		{"wildcard of another service", "", []Service{short, {"site", []string{"*.site.example"}, nil}}},
-		{"full name of another service", "", []Service{short, {"site", []string{"wms.site.example"}, nil}}},
-		{"short name without the port", "", []Service{{"wms", []string{"wms"}, []string{"tcp/22"}}, {"site", []string{"*.site.example"}, nil}}},
-		{"one service with both", "site", []Service{{"site", []string{"wms", "*.site.example"}, nil}}},
-		{"both before a wildcard", "wms", []Service{{"wms", []string{"wms", "wms.site.example"}, nil}, {"site", []string{"*.site.example"}, nil}}},
+		{"wildcard of another service", "", []Service{short, {Name: "site", Addresses: []string{"*.site.example"}}}},
+		{"full name of another service", "", []Service{short, {Name: "site", Addresses: []string{"wms.site.example"}}}},
+		{"short name without the port", "", []Service{{Name: "wms", Addresses: []string{"wms"}, Ports: []string{"tcp/22"}}, {Name: "site", Addresses: []string{"*.site.example"}}}},
+		{"one service with both", "site", []Service{{Name: "site", Addresses: []string{"wms", "*.site.example"}}}},
+		{"both before a wildcard", "wms", []Service{{Name: "wms", Addresses: []string{"wms", "wms.site.example"}}, {Name: "site", Addresses: []string{"*.site.example"}}}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			if service := findAnsweredService(t, testCase.services...); service != testCase.expected {

@@ -19,9 +19,10 @@ const servicesFileVersion = 1
 
 // Service is a service that the identity may dial, as it is configured.
 type Service struct {
-	Name      string   `json:"name"`
-	Addresses []string `json:"addresses,omitempty"`
-	Ports     []string `json:"ports,omitempty"`
+	Name          string   `json:"name"`
+	Addresses     []string `json:"addresses,omitempty"`
+	Ports         []string `json:"ports,omitempty"`
+	IsAddressable bool     `json:"addressable,omitempty"`
 }
 
 // View is what the identity may dial at an index of the log.
@@ -153,7 +154,7 @@ func BuildTable(services []Service, logger *slog.Logger) *address.Table {
 		if err != nil {
 			logger.Warn("ignoring the service's addresses and ports", "service", service.Name, "error", err)
 		}
-		parsed[index] = address.Service{Name: service.Name, Ranges: ranges}
+		parsed[index] = address.Service{Name: service.Name, Ranges: ranges, IsAddressable: service.IsAddressable}
 	}
 	table := address.NewTable(parsed)
 	for _, service := range services {

@@ -1495,7 +1495,7 @@ type AuditEvent struct {
 	// open, end or lost. A circuit that ends before its open is reported has only an end.
 	// lost is the last time at which an owner knew of a circuit whose router then left it. It has duration_ms.
 	Phase string `protobuf:"bytes,15,opt,name=phase,proto3" json:"phase,omitempty"`
-	// The hosting identity, or the router that hosts the terminator.
+	// The hosting identity, or the router that hosts the terminator. In a denial: the host that the dial has named.
 	Host          string `protobuf:"bytes,16,opt,name=host,proto3" json:"host,omitempty"`
 	SourceAddress string `protobuf:"bytes,17,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	// The next four are set at the end. Bytes count from the identity's side, with encryption overhead.

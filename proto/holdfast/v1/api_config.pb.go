@@ -763,8 +763,10 @@ type ExplainRequest struct {
 	MinIndex uint64 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// Services with an online host that some controller hears. With no service, they count as hosted also if this one hears none.
 	HostedServices []string `protobuf:"bytes,4,rep,name=hosted_services,json=hostedServices,proto3" json:"hosted_services,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The host of an addressable service, unless service names it as HOST.SERVICE.holdfast.internal.
+	Host          string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExplainRequest) Reset() {
@@ -823,6 +825,13 @@ func (x *ExplainRequest) GetHostedServices() []string {
 		return x.HostedServices
 	}
 	return nil
+}
+
+func (x *ExplainRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
 }
 
 type ExplainResponse struct {
@@ -990,7 +999,7 @@ type ExplainStep struct {
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Set if the step failed: unknown_identity, unknown_service, not_enrolled, blocked,
 	// no_policy, no_router_policy, site_cut_off, offline, login_refused, id_token,
-	// never_hosted, host_down, no_path, network_down or lease_expired.
+	// never_hosted, unknown_host, not_addressable, host_down, no_path, network_down or lease_expired.
 	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	// What an operator can do about a failure.
 	NextStep      string `protobuf:"bytes,5,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
@@ -1442,12 +1451,13 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12#\n" +
 	"\roidc_provider\x18\x04 \x01(\tR\foidcProvider\x128\n" +
 	"\voidc_client\x18\x05 \x01(\v2\x17.holdfast.v1.OidcClientR\n" +
-	"oidcClient\"\x8c\x01\n" +
+	"oidcClient\"\xa0\x01\n" +
 	"\x0eExplainRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12'\n" +
-	"\x0fhosted_services\x18\x04 \x03(\tR\x0ehostedServices\"\x97\x04\n" +
+	"\x0fhosted_services\x18\x04 \x03(\tR\x0ehostedServices\x12\x12\n" +
+	"\x04host\x18} \x01(\tR\x04host\"\x97\x04\n" +
 	"\x0fExplainResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +

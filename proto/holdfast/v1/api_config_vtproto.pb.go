@@ -294,6 +294,7 @@ func (m *ExplainRequest) CloneVT() *ExplainRequest {
 	r.Identity = m.Identity
 	r.Service = m.Service
 	r.MinIndex = m.MinIndex
+	r.Host = m.Host
 	if rhs := m.HostedServices; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -900,6 +901,9 @@ func (this *ExplainRequest) EqualVT(that *ExplainRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Host != that.Host {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1901,6 +1905,15 @@ func (m *ExplainRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Host) > 0 {
+		i -= len(m.Host)
+		copy(dAtA[i:], m.Host)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Host)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.HostedServices) > 0 {
 		for iNdEx := len(m.HostedServices) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.HostedServices[iNdEx])
@@ -2747,6 +2760,10 @@ func (m *ExplainRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Host)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4812,6 +4829,38 @@ func (m *ExplainRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.HostedServices = append(m.HostedServices, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Host", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Host = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

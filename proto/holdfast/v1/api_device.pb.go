@@ -569,6 +569,7 @@ type DialableService struct {
 	Attributes    []string               `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	Ports         []string               `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
+	Addressable   bool                   `protobuf:"varint,125,opt,name=addressable,proto3" json:"addressable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +630,13 @@ func (x *DialableService) GetPorts() []string {
 		return x.Ports
 	}
 	return nil
+}
+
+func (x *DialableService) GetAddressable() bool {
+	if x != nil {
+		return x.Addressable
+	}
+	return false
 }
 
 type GetDirectoryRequest struct {
@@ -986,14 +994,15 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\bid_token\x18\x03 \x01(\tR\aidToken\"f\n" +
 	"\x14ListServicesResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x128\n" +
-	"\bservices\x18\x02 \x03(\v2\x1c.holdfast.v1.DialableServiceR\bservices\"y\n" +
+	"\bservices\x18\x02 \x03(\v2\x1c.holdfast.v1.DialableServiceR\bservices\"\x9b\x01\n" +
 	"\x0fDialableService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x03(\tR\n" +
 	"attributes\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"k\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\x12 \n" +
+	"\vaddressable\x18} \x01(\bR\vaddressable\"k\n" +
 	"\x13GetDirectoryRequest\x12\x18\n" +
 	"\arouters\x18\x01 \x03(\tR\arouters\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1d\n" +

@@ -216,6 +216,7 @@ func (m *DialableService) CloneVT() *DialableService {
 	}
 	r := new(DialableService)
 	r.Name = m.Name
+	r.Addressable = m.Addressable
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -671,6 +672,9 @@ func (this *DialableService) EqualVT(that *DialableService) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Addressable != that.Addressable {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1381,6 +1385,18 @@ func (m *DialableService) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Addressable {
+		i--
+		if m.Addressable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Ports) > 0 {
 		for iNdEx := len(m.Ports) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Ports[iNdEx])
@@ -1947,6 +1963,9 @@ func (m *DialableService) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Addressable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3518,6 +3537,26 @@ func (m *DialableService) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Ports = append(m.Ports, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Addressable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Addressable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

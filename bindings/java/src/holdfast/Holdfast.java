@@ -66,25 +66,39 @@ public final class Holdfast implements Closeable {
 
     /** Sends earlyData with the dial. It reaches at most one host, at most once. */
     public Connection dialEarly(String service, byte[] earlyData, Duration timeout) throws IOException {
-        return openConnection(service, "", STREAM, earlyData, timeout);
+        return openConnection(service, "", "", STREAM, earlyData, timeout);
     }
 
     /** Sends earlyData with the dial. It may be repeated, also to other hosts. */
     public Connection dialIdempotent(String service, byte[] earlyData, Duration timeout) throws IOException {
-        return openConnection(service, "", IDEMPOTENT, earlyData, timeout);
+        return openConnection(service, "", "", IDEMPOTENT, earlyData, timeout);
     }
 
     /** Dials destination, which is the HOST:PORT of one of the service's addresses. */
     public Connection dialDestination(String service, String destination, Duration timeout) throws IOException {
-        return openConnection(service, destination, STREAM, new byte[0], timeout);
+        return openConnection(service, "", destination, STREAM, new byte[0], timeout);
     }
 
-    private Connection openConnection(String service, String destination, int mode, byte[] earlyData, Duration timeout) throws IOException {
-        checkText(service.concat(destination));
+    /** Dials the host of an addressable service whose identity has the name host. */
+    public Connection dialHost(String service, String host) throws IOException {
+        return dialHost(service, host, DEFAULT_TIMEOUT);
+    }
+
+    /** Dials the host of an addressable service whose identity has the name host. timeout limits only the dial. */
+    public Connection dialHost(String service, String host, Duration timeout) throws IOException {
+        if (host.isEmpty()) {
+            throw new IllegalArgumentException("host is empty");
+        }
+        return openConnection(service, host, "", STREAM, new byte[0], timeout);
+    }
+
+    private Connection openConnection(String service, String host, String destination, int mode, byte[] earlyData, Duration timeout)
+            throws IOException {
+        checkText(service.concat(host).concat(destination));
         long timeoutMs = toTimeoutMs(timeout);
         NativeLong size = new NativeLong(earlyData.length);
         return Connection.create(Interruptible.run((cancellation, error) ->
-                FUNCTIONS.holdfast_dial(handle, service, destination, mode, earlyData, size, timeoutMs, cancellation, error), ConnectionImpl::abort));
+                FUNCTIONS.holdfast_dial(handle, service, host, destination, mode, earlyData, size, timeoutMs, cancellation, error), ConnectionImpl::abort));
     }
 
     /** Hosts service. It needs no quorum, and the listener rebinds by itself. */

@@ -24,7 +24,7 @@ final class NativeLibrary {
 
         Pointer holdfast_list_services(long client, long timeoutMs, long cancellation, Pointer error);
 
-        long holdfast_dial(long client, String service, String destination, int mode, byte[] earlyData, NativeLong earlySize,
+        long holdfast_dial(long client, String service, String host, String destination, int mode, byte[] earlyData, NativeLong earlySize,
                 long timeoutMs, long cancellation, Pointer error);
 
         long holdfast_listen(long client, String service, long timeoutMs, long cancellation, Pointer error);

@@ -3004,9 +3004,11 @@ type PresenceReport struct {
 	Full        bool                   `protobuf:"varint,1,opt,name=full,proto3" json:"full,omitempty"`
 	Terminators []*Presence            `protobuf:"bytes,2,rep,name=terminators,proto3" json:"terminators,omitempty"`
 	// The reports so far hold every change up to this Presence.version. It is 0 if a part of this report follows.
-	Version       uint64 `protobuf:"varint,180,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,180,opt,name=version,proto3" json:"version,omitempty"`
+	// Every terminator of the router's incarnation so far has had is_addressable.
+	HasOnlyAddressable bool `protobuf:"varint,125,opt,name=has_only_addressable,json=hasOnlyAddressable,proto3" json:"has_only_addressable,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PresenceReport) Reset() {
@@ -3058,6 +3060,13 @@ func (x *PresenceReport) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *PresenceReport) GetHasOnlyAddressable() bool {
+	if x != nil {
+		return x.HasOnlyAddressable
+	}
+	return false
 }
 
 type Presence struct {
@@ -6756,11 +6765,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +
 	"\rround_trip_us\x18\x03 \x01(\rR\vroundTripUs\x12)\n" +
 	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\x12\x1a\n" +
-	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\"}\n" +
+	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\"\xaf\x01\n" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
 	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\x12\x19\n" +
-	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\"\xc8\x04\n" +
+	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\x120\n" +
+	"\x14has_only_addressable\x18} \x01(\bR\x12hasOnlyAddressable\"\xc8\x04\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +

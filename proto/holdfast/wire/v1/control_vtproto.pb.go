@@ -1123,6 +1123,7 @@ func (m *PresenceReport) CloneVT() *PresenceReport {
 	r := new(PresenceReport)
 	r.Full = m.Full
 	r.Version = m.Version
+	r.HasOnlyAddressable = m.HasOnlyAddressable
 	if rhs := m.Terminators; rhs != nil {
 		tmpContainer := make([]*Presence, len(rhs))
 		for k, v := range rhs {
@@ -4579,6 +4580,9 @@ func (this *PresenceReport) EqualVT(that *PresenceReport) bool {
 				return false
 			}
 		}
+	}
+	if this.HasOnlyAddressable != that.HasOnlyAddressable {
+		return false
 	}
 	if this.Version != that.Version {
 		return false
@@ -9494,6 +9498,18 @@ func (m *PresenceReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.HasOnlyAddressable {
+		i--
+		if m.HasOnlyAddressable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Terminators) > 0 {
 		for iNdEx := len(m.Terminators) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Terminators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -14286,6 +14302,9 @@ func (m *PresenceReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasOnlyAddressable {
+		n += 3
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -22635,6 +22654,26 @@ func (m *PresenceReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyAddressable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOnlyAddressable = bool(v != 0)
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

@@ -35,6 +35,7 @@ public final class CheckBinding {
             checkTimeoutsAndReset(client, listener);
             checkCloseDuringWrite(client, listener);
             checkErrors(client);
+            checkNamedHost(client, server);
             checkEnrollment();
             checkCloseEndsAccept(listener);
         } finally {
@@ -52,6 +53,14 @@ public final class CheckBinding {
             dialed.getOutputStream().write(payload, 100, payload.length - 100);
             dialed.shutdownOutput();
             requireEqual(-1, Arrays.mismatch(payload, received.get()));
+        }
+    }
+
+    private static void checkNamedHost(Holdfast client, Holdfast server) throws Exception {
+        try (Listener listener = server.listen("status"); Connection dialed = client.dialHost("status", "server"); Connection accepted = listener.accept()) {
+            dialed.getOutputStream().write(7);
+            requireEqual(7, accepted.getInputStream().read());
+            requireEqual("NOT_FOUND", requireThrows(HoldfastException.class, () -> client.dialHost("status", "visitor")).getCode());
         }
     }
 
@@ -89,7 +98,7 @@ public final class CheckBinding {
     }
 
     private static void checkErrors(Holdfast client) throws IOException {
-        requireEqual(List.of("wms"), client.listServices());
+        requireEqual(List.of("status", "wms"), client.listServices());
         requireEqual("PERMISSION_DENIED", requireThrows(HoldfastException.class, () -> client.listen("wms")).getCode());
         requireThrows(IllegalArgumentException.class, () -> client.dial("wms\0other"));
         try (Holdfast unreachable = Holdfast.open(SCANNER, "edge-3")) {

@@ -150,7 +150,7 @@ class BindingTest(unittest.TestCase):
         self.assertRaisesRegex(holdfast.Error, "exceeds limit", self.client.dial, "wms", PAYLOAD)
         self.assertRaises(ValueError, self.client.dial, "wms\0other")
         self.assertRaises(ValueError, self.client.dial, "wms", timeout=-1)
-        self.assertEqual(self.client.list_services(), ["wms"])
+        self.assertEqual(self.client.list_services(), ["status", "wms"])
         self.client.close()
         self.assertRaises(holdfast.Closed, self.client.dial, "wms")
 
@@ -186,6 +186,13 @@ class BindingTest(unittest.TestCase):
             finally:
                 os._exit(1)
         self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]), 7)
+
+    def test_dial_names_a_host(self) -> None:
+        with self.server.listen("status") as listener, self.client.dial("status", host="server") as dialed:
+            dialed.sendall(b"x")
+            self.assertEqual(listener.accept()[0].recv(1), b"x")
+            self.assertRaisesRegex(holdfast.Error, "NOT_FOUND", self.client.dial, "status", host="visitor")
+            self.assertRaisesRegex(holdfast.Error, "must name a host", self.client.dial, "status")
 
     def test_standard_http_client_and_server(self) -> None:
         class Handler(http.server.BaseHTTPRequestHandler):

@@ -1,0 +1,150 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+)
+
+// addressableManifest lets the identity scanner reach two of three handhelds, of which the third never starts.
+const addressableManifest = `
+{"kind": "Identity", "name": "handheld-1", "attributes": ["handheld"]}
+{"kind": "Identity", "name": "handheld-2", "attributes": ["handheld"]}
+{"kind": "Identity", "name": "handheld-3", "attributes": ["handheld"]}
+{"kind": "Service", "name": "status", "attributes": ["support"], "addressable": true, "ports": ["tcp/80"]}
+{"kind": "Service", "name": "ssh", "attributes": ["support"], "addressable": true, "ports": ["tcp/22"]}
+{"kind": "Service", "name": "labels", "attributes": ["support"], "addressable": true, "ports": ["tcp/9100"]}
+{"kind": "Policy", "name": "handhelds-bind", "action": "bind", "identities": {"any_of": ["handheld"]}, "services": {"any_of": ["support"]}}
+{"kind": "Policy", "name": "support-dials", "action": "dial", "identities": {"names": ["scanner", "handheld-2"]}, "services": {"any_of": ["support"]}}
+`
+
+var runningHandhelds = []string{"handheld-1", "handheld-2"}
+
+func (c *cluster) applyAddressableManifest() {
+	c.applyManifest(addressableManifest).requireExit(0)
+	for _, name := range append([]string{"handheld-3"}, runningHandhelds...) {
+		c.enroll(name)
+	}
+}
+
+// startNameServer answers each HTTP request with name.
+func startNameServer(t *testing.T, name string) string {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, name) }))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func (c *cluster) startStatusHost(name string, flags ...string) {
+	c.startBackground(name, append([]string{"host", "--identity", c.resolveIdentity(name), "--service", "status", "--target", startNameServer(c.t, name)}, flags...)...)
+}
+
+func checkAnsweringHost(t *testing.T, expected string, arguments ...string) error {
+	var body bytes.Buffer
+	if err := runCurl(t, &body, arguments...); err != nil {
+		return err
+	}
+	if body.String() != expected {
+		t.Fatalf("curl %v has reached %q, expected %q", arguments, &body, expected)
+	}
+	return nil
+}
+
+func TestCommandsReachNamedHostsWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	c.applyAddressableManifest()
+	c.applyManifest(`{"kind": "Service", "name": "bad", "addressable": true, "addresses": ["a.example"]}`).requireExit(exitInvalidArgument).requireOutput("takes no addresses")
+	c.applyManifest(`{"kind": "Terminator", "name": "bad", "service": "ssh", "router": "edge-1", "target": "127.0.0.1:1"}`).
+		requireExit(exitInvalidArgument).requireOutput("cannot serve the addressable service")
+	c.waitForVoters(len(c.Controllers))
+	killNodes(c.Controllers[:3]...)
+	c.startStatusHost("handheld-1", "--router", "edge-2")
+	// This process hosts and dials.
+	peerAddress := c.startListener("handheld-2", "proxy", "--service", "status", "--host", "handheld-1", "--serve", "status="+startNameServer(t, "handheld-2"))
+	socksAddress, httpAddress := c.startListener("scanner", "proxy", "--socks5", "--router", "edge-1"), c.startListener("scanner", "proxy", "--http")
+	for _, name := range runningHandhelds {
+		url := "http://" + name + ".status.holdfast.internal/"
+		fixedAddress := c.startListener("scanner", "proxy", "--service", "status", "--host", name)
+		waitUntil(t, convergenceTimeout, name+" has bound", func() error { return checkAnsweringHost(t, name, "http://"+fixedAddress) })
+		for range 5 {
+			requireNoError(t, checkAnsweringHost(t, name, "--proxy", "socks5h://"+socksAddress, url))
+			requireNoError(t, checkAnsweringHost(t, name, "--proxy", "http://"+httpAddress, url))
+		}
+		c.runAs("scanner", "ping", "-c", "1", "status", "--host", name).requireExit(0)
+		c.runAs("scanner", "ping", "-c", "1", name+".status.holdfast.internal").requireExit(0)
+	}
+	requireNoError(t, checkAnsweringHost(t, "handheld-1", "http://"+peerAddress))
+
+	for _, failure := range [][3]string{
+		{"scanner", "handheld-3", `NO_TERMINATOR: host "handheld-3" of service "status" is offline`},
+		{"scanner", "nobody", `NOT_FOUND: host "nobody" of service "status" is unknown`},
+		{"handheld-3", "handheld-1", "PERMISSION_DENIED"}, {"handheld-3", "nobody", "PERMISSION_DENIED"},
+	} {
+		c.runAs(failure[0], "ping", "status", "--host", failure[1], "-o", "table").requireOutput(failure[2])
+	}
+	c.runAs("scanner", "ping", "status").requireOutput("must name a host")
+	c.runAs("scanner", "proxy", "--service", "status", "--listen", c.ports.NextAddress()).requireOutput("so it needs --host")
+
+	c.runAsAdmin("explain", "scanner", "status", "--host", "handheld-1").requireOutput(`"connectable": true`, "host handheld-1 is online through router edge-2")
+	c.runAsAdmin("explain", "scanner", "handheld-3.status.holdfast.internal:80").requireOutput(`"cause": "host_down"`, "host handheld-3 is down")
+	c.runAsAdmin("explain", "scanner", "nobody.status.holdfast.internal").requireOutput(`"cause": "unknown_host"`)
+	c.runAsAdmin("explain", "scanner", "status").requireOutput("with 2 bound hosts")
+	requireNames(t, c.listItems("terminators"))
+	waitUntil(t, convergenceTimeout, "the access log names each host", func() error {
+		events := c.runAsAdmin("audit", "--since", "10m", "--no-follow", "-o", "table").Stdout
+		for _, expected := range []string{`service="status" host="handheld-1"`, `host="handheld-3" error="NO_TERMINATOR"`, `host="nobody" error="NOT_FOUND"`} {
+			if !strings.Contains(events, expected) {
+				return fmt.Errorf("%s is missing from %s", expected, events)
+			}
+		}
+		return nil
+	})
+}
+
+// TestPreviousReleaseMisroutesNoNamedDial needs HOLDFAST_PREVIOUS_BINARY, and is not parallel, as TestRollingUpgrade.
+func TestPreviousReleaseMisroutesNoNamedDial(t *testing.T) {
+	currentPath, previousPath := binaryPath, os.Getenv("HOLDFAST_PREVIOUS_BINARY")
+	if previousPath == "" {
+		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
+	}
+	t.Cleanup(func() { binaryPath = currentPath })
+	upgradeNodes := func(c *cluster, nodes ...*node) {
+		for _, upgraded := range nodes {
+			upgraded.Stop()
+			upgraded.Command[0] = currentPath
+			c.startNodes(upgraded)
+			c.waitForVoters(len(c.Controllers))
+		}
+	}
+	binaryPath = previousPath
+	c := startRegionalCluster(t, map[string]int{"east": 1, "central": 1})
+	binaryPath = currentPath
+	upgradeNodes(c, c.Controllers[:4]...)
+	for _, controller := range c.Controllers {
+		if result := c.applyManifest(addressableManifest, "--controller", controller.API); result.checkExit(0) == nil {
+			t.Fatalf("%s has accepted an addressable service beside a controller of the previous release", controller.Name)
+		}
+	}
+	upgradeNodes(c, c.Controllers[4], c.findNode("site-1"))
+	c.waitForActivation()
+	c.applyAddressableManifest()
+	// Every other router is of the previous release, and so is one host.
+	c.startStatusHost("handheld-1", "--router", "hosting-1", "--router", "site-2")
+	binaryPath = previousPath
+	c.startStatusHost("handheld-2", "--router", "hosting-2", "--router", "site-1")
+	binaryPath = currentPath
+	for _, name := range runningHandhelds {
+		address := c.startListener("scanner", "proxy", "--service", "status", "--host", name, "--router", "site-1")
+		waitUntil(t, convergenceTimeout, name+" answers", func() error { return checkAnsweringHost(t, name, "http://"+address) })
+		c.runAs("scanner", "ping", "status", "--host", name, "--router", "site-2").requireOutput("needs a later release than v0.4.1")
+		c.runAs("scanner", "ping", "status", "--host", name, "--router", "site-2", "--router", "site-1").requireExit(0)
+	}
+	binaryPath = previousPath
+	c.runAs("scanner", "ping", "status", "--router", "site-1").requireOutput("must name a host")
+	c.runAs("scanner", "ping", "status", "--router", "site-2").requireOutput("needs a later release than v0.4.1")
+}
