@@ -58,3 +58,8 @@ The last two columns are of the whole run. Idle time is waiting for the next arr
 ## What stands in the way
 
 The wake-ups and the bursts above, and steal time: 15 cores on average, and up to 60% of one machine. One run cannot separate the product's tail from the machines'. Only the return has had changes since, and those have not run at this size.
+
+## Question for the second run
+
+A loss is now announced once for an egress, and ingresses index their routes. Only 4,000 routers can show whether the return of a region still feeds on itself, and what the fire's tail is without the burst of records.
+Fixed before the run: the same scenario and placement at scale 1, seed 112, once, with a profile for each window. No machine is replaced for its steal time.
