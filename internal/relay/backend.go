@@ -8,18 +8,13 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 	"github.com/wirrin-logistics/holdfast/internal/system/stack"
-	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 )
-
-// connectTimeout is half of a dial's default timeout, which leaves time for another host.
-const connectTimeout = 5 * time.Second
 
 // Conn is an incoming overlay connection that awaits Confirm or Reject.
 // The relay also uses its Abort, Acknowledge, CloseWrite, Err, TryRead and Watch methods if it has them.
@@ -242,113 +237,6 @@ func reject(client Conn, cause error) error {
 }
 
 func (b *Backend) hasEstablished() bool { return b.establishedCount.Load() > 0 }
-
-// connect gives up when client does. If it expects a timeout, it rejects client after handoffDelay
-// and goes on, so that a success shows that the target is back.
-func (b *Backend) connect(ctx context.Context, client Conn, target address.Target) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	isTracked := b.forwarding != nil
-	var handoff <-chan time.Time
-	var delay time.Duration
-	if isTracked && b.forwarding.reachability.expectsTimeout(target.Address) {
-		delay = b.forwarding.reachability.getHandoffDelay(target.Address)
-		handoff = time.After(delay)
-	}
-	var handoffError error
-	stopWatching := watchLater(func(stopped <-chan struct{}) {
-		select {
-		case <-client.Done():
-			cancel()
-		case <-handoff:
-			handoffError = &apierror.Error{Code: apierror.Rejected, RetryAfter: handoffDelay, Message: fmt.Sprintf(
-				"the host cannot reach its target: %s has not answered within %s, after earlier timeouts", target.Address, delay)}
-			_ = client.Reject(handoffError)
-		case <-stopped:
-		}
-	})
-	startedAt := time.Now()
-	server, err := b.openEvicting(func() (net.Conn, error) { return b.dialReusing(ctx, target) })
-	stopWatching()
-	if isTracked {
-		b.forwarding.reachability.recordConnect(target.Address, time.Since(startedAt), err)
-	}
-	if err != nil {
-		select {
-		case b.connectFailures <- struct{}{}:
-		default:
-		}
-		return nil, newUnreachableError(err)
-	}
-	if handoffError != nil {
-		Abort(server)
-		return nil, handoffError
-	}
-	SetResetOnClose(server, true)
-	return server, nil
-}
-
-func newUnreachableError(cause error) *apierror.Error {
-	return apierror.New(apierror.Rejected, "the host cannot reach its target: %v", cause)
-}
-
-// openEvicting ends UDP flows while open lacks a file descriptor.
-func (b *Backend) openEvicting(open func() (net.Conn, error)) (net.Conn, error) {
-	socket, err := open()
-	for errors.Is(err, syscall.EMFILE) && b.flows.evict() {
-		socket, err = open()
-	}
-	return socket, err
-}
-
-// dialReusing takes a port in TIME_WAIT if target has many. The kernel refuses one whose connection had no TCP timestamps.
-func (b *Backend) dialReusing(ctx context.Context, target address.Target) (net.Conn, error) {
-	if port := b.admission.takeClosedPort(target.Address); port.number != 0 {
-		server, err := b.dialFrom(ctx, port.number, target, connectTimeout)
-		if getLocalPort(server) != port.number {
-			b.admission.returnClosedPort(target.Address, port)
-		}
-		if !errors.Is(err, syscall.EADDRNOTAVAIL) {
-			return server, err
-		}
-	}
-	return b.dial(ctx, target, connectTimeout)
-}
-
-func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {
-	return b.dialFrom(ctx, 0, target, timeout)
-}
-
-// dialFrom takes any port if localPort is 0 or cannot be bound.
-func (b *Backend) dialFrom(ctx context.Context, localPort uint16, target address.Target, timeout time.Duration) (net.Conn, error) {
-	prepare := func(family, resolved string, socket syscall.RawConn) error {
-		return errors.Join(prepareServerSocket(family, resolved, socket), bindReusablePort(family, socket, localPort))
-	}
-	dial := b.options.Dial
-	if dial == nil && b.forwarding != nil {
-		dial = b.forwarding.newDialFunc(prepare)
-	} else if dial == nil {
-		dial = newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepare})
-	}
-	return dialTimed(ctx, dial, target, timeout)
-}
-
-// newSocketDialFunc returns a DialFunc that tries each address of a name within a timeout of dialTimed.
-func newSocketDialFunc(dialer *net.Dialer) DialFunc {
-	// This is the delay with which net.Dialer tries the other IP version.
-	const nextAddressDelay = 300 * time.Millisecond
-	return func(ctx context.Context, network, hostPort string) (net.Conn, error) {
-		return netdial.DialStaggered(ctx, dialer, network, hostPort, nextAddressDelay)
-	}
-}
-
-// dialTimed does not count name resolution against timeout, because one silent name server takes 5 s.
-func dialTimed(ctx context.Context, dial DialFunc, target address.Target, timeout time.Duration) (net.Conn, error) {
-	conn, _, err := netdial.DialTimed(ctx, func(ctx context.Context, hostPort string) (net.Conn, error) {
-		return dial(ctx, target.Network, hostPort)
-	}, target.Address, timeout)
-	return conn, err
-}
 
 func (b *Backend) selectTarget(client Conn) (address.Target, error) {
 	if !b.options.Forward {

@@ -28,7 +28,7 @@ func TestConnectReusesPortInTimeWait(t *testing.T) {
 	target := address.Target{Network: address.TCP, Address: listener.Addr().String()}
 	// exchange closes its end first, and returns its port.
 	exchange := func() uint16 {
-		socket := mustSucceed(backend.dialReusing(t.Context(), target))
+		socket := mustSucceed(backend.dialReusing(t.Context(), target.Network, target.Address))
 		defer socket.Close()
 		server := mustSucceed(listener.Accept())
 		mustSucceed(socket.Write([]byte("job")))
@@ -56,10 +56,10 @@ func TestPortThatCannotBeReusedStaysCounted(t *testing.T) {
 	listener, backend := listenLoopback(t), new(Backend)
 	target := address.Target{Network: address.TCP, Address: listener.Addr().String()}
 	// The kernel refuses the addresses of an open connection as it does those of a closed one without timestamps.
-	open := mustSucceed(backend.dialReusing(t.Context(), target))
+	open := mustSucceed(backend.dialReusing(t.Context(), target.Network, target.Address))
 	defer open.Close()
 	closed := fillClosedPorts(backend, target.Address, getLocalPort(open))
-	socket := mustSucceed(backend.dialReusing(t.Context(), target))
+	socket := mustSucceed(backend.dialReusing(t.Context(), target.Network, target.Address))
 	defer socket.Close()
 	if closed.byCaller["first"] != 1 || len(closed.refused) != 1 {
 		t.Errorf("port_count=%d refused_count=%d, expected 1 and 1", closed.byCaller["first"], len(closed.refused))

@@ -27,6 +27,7 @@ const (
 func (e *endpoint) awaitDelivery() {
 	if source, isManual := e.other.conn.(acknowledger); isManual && pollDelivery(e.getDeliveryState) == deliveryProven {
 		source.Acknowledge()
+		e.isDeliveryAcknowledged.Store(true)
 	}
 }
 
@@ -54,6 +55,9 @@ func (e *endpoint) recordDeliveryBeforeFin() {
 }
 
 func (e *endpoint) acknowledgeIfDelivered() {
+	if e.isDeliveryAcknowledged.Load() {
+		return
+	}
 	if source, isManual := e.other.conn.(acknowledger); isManual && e.getDeliveryState() == deliveryProven {
 		source.Acknowledge()
 	}

@@ -56,19 +56,31 @@ func classifyOutput(info *unix.TCPInfo) OutputState {
 // queryDelivery needs no writtenSize, because a reset leaves the count of unacknowledged bytes unchanged.
 func queryDelivery(socket *net.TCPConn, _ uint64, isFinQueued bool) (state deliveryState) {
 	controlSocket(socket, func(descriptor int) {
-		// The connection's state is read first, since the queue may empty and the connection close in between.
-		info, infoError := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		size, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
-		// A FIN counts as one byte, and Linux delays its acknowledgment.
-		switch isOnlyFinQueued := size == 1 && isFinQueued; {
-		case err != nil:
-		case size == 0 || isOnlyFinQueued:
-			state = deliveryProven
-		case infoError == nil && classifyOutput(info) == OutputPending:
-			state = deliveryPending
+		if state = queryQueue(descriptor, isFinQueued); state != deliveryPending {
+			return
+		}
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && classifyOutput(info) == OutputPending {
+			return
+		}
+		// The queue may have emptied, and the connection closed, since the first query.
+		if state = queryQueue(descriptor, isFinQueued); state == deliveryPending {
+			state = deliveryUnknown
 		}
 	})
 	return state
+}
+
+// queryQueue is queryDelivery for a connection that has not failed.
+func queryQueue(descriptor int, isFinQueued bool) deliveryState {
+	size, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+	// A FIN counts as one byte, and Linux delays its acknowledgment.
+	switch isOnlyFinQueued := size == 1 && isFinQueued; {
+	case err != nil:
+		return deliveryUnknown
+	case size == 0 || isOnlyFinQueued:
+		return deliveryProven
+	}
+	return deliveryPending
 }
 
 // hasReceivedFin reports whether conn is a socket whose peer's data is complete. It returns false once the socket has failed.

@@ -172,6 +172,8 @@ type endpoint struct {
 	writtenSize atomic.Uint64
 	// isDeliveryProven is set if the peer had acknowledged all data before the FIN was queued.
 	isDeliveryProven atomic.Bool
+	// isDeliveryAcknowledged is set once awaitDelivery has acknowledged the complete input of the other connection.
+	isDeliveryAcknowledged atomic.Bool
 	// isInputComplete is set once the pipeMonitor has seen the peer's FIN, which may be behind unread data.
 	isInputComplete atomic.Bool
 	// hasEnded is set once conn has returned EOF.

@@ -170,10 +170,13 @@ type Verifier struct {
 
 // NewVerifier returns the present state.
 func (t *Trust) NewVerifier() Verifier {
-	if !t.IsValid() {
-		return Verifier{Now: t.ClusterTime(), Err: apierror.New(apierror.UnknownKey, "no controller has confirmed the signing keys within %s", protocol.KeySetLifetime)}
+	// Each reading of the clock is a system call.
+	age := t.Age()
+	now := t.answeredAt.Add(age)
+	if age >= protocol.KeySetLifetime {
+		return Verifier{Now: now, Err: apierror.New(apierror.UnknownKey, "no controller has confirmed the signing keys within %s", protocol.KeySetLifetime)}
 	}
-	return Verifier{ClusterID: t.credentials().ClusterID, Now: t.ClusterTime(), keys: t.keys}
+	return Verifier{ClusterID: t.credentials().ClusterID, Now: now, keys: t.keys}
 }
 
 // HasKey reports whether id is a committed signing key.
