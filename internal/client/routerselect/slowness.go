@@ -14,9 +14,12 @@ import (
 
 const (
 	// maxLeaveDelay spreads the moves of the devices that a router tells at once.
-	maxLeaveDelay = 400 * time.Millisecond
+	maxLeaveDelay = 300 * time.Millisecond
 	// retestInterval is how long a ping shows whether a router can replace a slow one.
 	retestInterval = 2 * time.Second
+	// A test has testPingCount pings at random intervals. One that is later than testMargin starts a burst.
+	testPingCount = 3
+	testMargin    = 15 * time.Millisecond
 	// slownessTTL is how long a router that was slow is no alternative after its connection has ended.
 	slownessTTL = time.Minute
 	// maxSlowDetour is how much farther a router may be that replaces a slow one.
@@ -30,8 +33,9 @@ type slowness struct {
 	probeAt clock.Instant
 	// slowAt is when the router last became slow, and leaveAt when the device acts on that. returnAt is when it acts on the last recovery.
 	slowAt, leaveAt, returnAt clock.Instant
-	// testedAt is when the last test of the router as a replacement began.
-	testedAt clock.Instant
+	// testedAt is when the last test of the router as a replacement began, which needs remainingTestCount more answers.
+	testedAt           clock.Instant
+	remainingTestCount int
 }
 
 func (r *router) isSlow(now clock.Instant) bool { return now < r.slowUntil }
@@ -42,6 +46,9 @@ func (a *Attachment) scorePing(now clock.Instant, answer *wirev1.Welcome) {
 	roundTrip := a.detector.Latency.Minimum()
 	// The first ping also waits for the router's side of the handshake.
 	isSample := a.IsReady() && s.HasAlternative()
+	if a.remainingTestCount > 0 && now.Sub(a.pingedAt) > roundTrip+testMargin {
+		a.monitor.StartBurst(now)
+	}
 	if answer.GetIsLate() || a.load.IsActive(now) || s.Timers.Lateness.Explains(now, now.Sub(a.pingedAt)-roundTrip) {
 		roundTrip = now.Sub(a.pingedAt)
 	}
@@ -54,6 +61,11 @@ func (a *Attachment) scorePing(now clock.Instant, answer *wirev1.Welcome) {
 	// The router's own verdict needs no probes, and its level forbids them.
 	if isDue && answer.GetDelayMs() == 0 && !a.load.IsActive(now) {
 		a.probeAt = a.monitor.DrawProbeTime(now, s.Random)
+		s.WakeBy(a.probeAt)
+	}
+	if a.remainingTestCount = max(0, a.remainingTestCount-1); a.remainingTestCount > 0 && a.probeAt == 0 {
+		// The next ping must meet another phase of a CPU quota, whose usual period is score.ProbeInterval.
+		a.probeAt = now.Add(s.DrawDuration(score.ProbeInterval, 0.25, 0.75))
 		s.WakeBy(a.probeAt)
 	}
 }
@@ -76,7 +88,7 @@ func (a *Attachment) updateSlowness(now clock.Instant) {
 	case isSlow:
 		r.slowUntil, a.slowAt = clock.Never, now
 		if a == s.ingress {
-			a.leaveAt = now.Add(s.DrawDuration(maxLeaveDelay, 0.2, 1))
+			a.leaveAt = now.Add(s.DrawDuration(maxLeaveDelay, 0, 1))
 			s.Logger.Info("the router is slow", "router", r.Name, "reported_delay_ms", a.welcome.GetDelayMs(), "ping_delay_ms", a.monitor.AvoidedDelayMs())
 		}
 	default:
@@ -103,17 +115,21 @@ func (a *Attachment) isOutperformed(now clock.Instant) bool {
 }
 
 // isProvenFaster reports whether a may replace current, if that is slow. Machines that share a host are late together, and report it
-// a moment apart, so a must just have said that it is on time. Unless it is on the LAN and current reports its own delay,
-// the cause may be on the way to both, so a must also answer a burst of pings in time.
+// a moment apart: an idle one has few timers that could be late. So a must just have answered a few pings in time, and have said that
+// it is on time. Unless it is on the LAN and current reports its own delay, the cause may be on the way to both, so that takes a burst.
 func (a *Attachment) isProvenFaster(now clock.Instant, current *Attachment) bool {
 	s := a.selector
 	if current.state != stateAvoided || !current.router.isSlow(now) {
 		return true
 	}
+	if current.welcome.GetDelayMs() == 0 && current.monitor.IsAvoided() && !current.monitor.IsRecovering() {
+		// It answers in time again, and only waits for the end of its hold time.
+		return false
+	}
 	isTesting := a.probeAt != 0 || a.pingID != 0
 	isFresh := a.testedAt >= current.slowAt && now.Sub(a.pingedAt) < retestInterval
 	if !isTesting && !isFresh {
-		a.testedAt = now
+		a.testedAt, a.remainingTestCount = now, testPingCount
 		if current.welcome.GetDelayMs() == 0 || !a.router.isOnLAN() {
 			a.monitor.StartBurst(now)
 		}

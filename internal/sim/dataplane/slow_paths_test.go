@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -146,7 +147,23 @@ func TestRecoveredTransitRouterGetsItsOpensBack(t *testing.T) {
 
 // Routers on one machine stall together, and find that out a moment apart.
 func TestRoutersThatStallTogetherMoveNoClient(t *testing.T) {
-	l := newPathLoad(t)
+	newPathLoad(t).expectNoMoveInSharedStalls()
+}
+
+// Each of many clients tests the idle standby at another moment, and some find it between two stalls.
+func TestRoutersThatStallTogetherMoveNoneOfManyClients(t *testing.T) {
+	for seed := range 4 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Setenv("HOLDFAST_SEED", fmt.Sprint(seed))
+			l := &pathLoad{script: newScript(t, addClients(40))}
+			l.start()
+			l.expectNoMoveInSharedStalls()
+		})
+	}
+}
+
+func (l *pathLoad) expectNoMoveInSharedStalls() {
+	t := l.t
 	for range 100 {
 		first, second := l.findRouter(1), l.findRouter(2)
 		first.pause()
