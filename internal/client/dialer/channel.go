@@ -175,7 +175,7 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 // HandleWrite implements endpoint.Owner.
 func (c *Channel) HandleWrite(now clock.Instant) {
 	c.writtenAt, c.remote.writtenAt = now, now
-	if c.isQueued && !c.wasShed {
+	if c.isQueued && !c.wasShed || c.attachment == nil && c.mayHostSleep() {
 		c.requestCircuit(now)
 	}
 }
@@ -349,6 +349,7 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	}
 	// ConvertError turns a stale denial into UNAVAILABLE.
 	canResume := isUnsent || errors.Is(err, apierror.CircuitLost) || errors.Is(err, apierror.Unavailable)
+	canResume = canResume || errors.Is(err, apierror.NoTerminator) && c.mayHostSleep()
 	if isRefusedDial := isUnsent && c.dial != nil && !c.mayHaveReachedHost; isRefusedDial || !canResume {
 		c.forgetCircuit()
 		c.stream.Detach(now)

@@ -91,7 +91,7 @@ func (r *remote) reconcile(now clock.Instant) {
 			channel.stream.Fail(now, dialer.session.ExplainCancellation(cause, r.retry.Err))
 		default:
 			// An offline host has every device's streams waiting for it, so they ask rarely.
-			isForeground = isForeground || r.absentAt == 0
+			isForeground = isForeground || r.absentAt == 0 || channel.mayHostSleep() && !channel.stream.IsDelivered()
 		}
 	}
 	ingress := dialer.selector.Ingress()
@@ -208,10 +208,18 @@ func (c *Channel) selectAbsenceTimeout() time.Duration {
 	if c.dial != nil && (!c.dial.isCommitted() || c.remote.hasAlternative(c.dial.excluded)) {
 		return 0
 	}
-	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) {
+	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) && !c.mayHostSleep() {
 		return absenceTimeout
 	}
 	return c.computeDetachedTimeout()
+}
+
+// mayHostSleep reports whether the stream outlasts the absence of its host, which is a device too if the service is addressable.
+// A host that has come back with another listener has lost the stream.
+func (c *Channel) mayHostSleep() bool {
+	r := c.remote
+	isResumable := c.dial == nil && protocol.ComputeResumeExtension(r.ResumeTimeoutMs) > 0
+	return isResumable && r.HostName != "" && !r.hasAlternative(nil)
 }
 
 // computeDetachedTimeout returns how long the stream waits for a circuit, which is at least as long as its host does.

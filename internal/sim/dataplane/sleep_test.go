@@ -50,7 +50,7 @@ func (d *device) suspend() (wake func()) {
 }
 
 func (s *script) setResumeTimeout(timeout time.Duration) {
-	s.commit(store.Put(&apiv1.Service{Name: "alpha", ResumeTimeoutMs: uint32(timeout.Milliseconds())}))
+	s.commit(store.Put(&apiv1.Service{Name: "alpha", Addressable: s.addressableService == "alpha", ResumeTimeoutMs: uint32(timeout.Milliseconds())}))
 	s.runFor(2 * time.Second)
 }
 
@@ -58,7 +58,11 @@ func (s *script) setResumeTimeout(timeout time.Duration) {
 func (s *script) openResumableStream(resumeTimeout time.Duration) *transfer {
 	s.t.Helper()
 	s.setResumeTimeout(resumeTimeout)
-	opened := s.openStream(idlePattern)
+	shape := idlePattern
+	if s.addressableService != "" {
+		shape = nameHost(s.host, shape)
+	}
+	opened := s.openStream(shape)
 	s.runFor(15 * time.Second)
 	return opened
 }
@@ -227,4 +231,34 @@ func TestLossOfRouterPermissionKeepsSuspendedStream(t *testing.T) {
 	s.runFor(time.Minute)
 	wake()
 	s.expectDelivery(opened.client, wakeBound)
+}
+
+func TestStreamSurvivesSleepOfAddressableHost(t *testing.T) {
+	for name, sleep := range sleepModes {
+		for _, duration := range []time.Duration{12 * time.Second, 35 * time.Second, 5 * time.Minute} {
+			for _, isClientWriting := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, " duration=", duration, " is_client_writing=", isClientWriting), func(t *testing.T) {
+					s := newAddressableScript(t)
+					opened := s.openResumableStream(protocol.MaxResumeTimeout)
+					wake := sleep(s.host)
+					if isClientWriting {
+						opened.client.write(1000)
+					}
+					s.runFor(duration)
+					wake()
+					t.Log(s.expectDelivery(opened.hosts[0], time.Minute))
+					s.expectDelivery(opened.client, time.Second)
+				})
+			}
+		}
+	}
+}
+
+func TestRestartOfAddressableHostResetsSuspendedStream(t *testing.T) {
+	s := newAddressableScript(t)
+	opened := s.openResumableStream(protocol.MaxResumeTimeout)
+	s.host.crash(stateSilent)
+	s.runFor(5 * time.Minute)
+	s.host.restart()
+	t.Log(s.waitUntil("reset", time.Minute, func() bool { return opened.client.err != nil }))
 }
