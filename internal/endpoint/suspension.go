@@ -119,7 +119,7 @@ func (t *suspensionTable) remove(host *hostEnd) {
 	}
 }
 
-// repeatAudit follows a change of a listener's routers, since a new one knows of no suspended stream.
+// repeatAudit advances the next sweep. A listener's new router knows of no suspended stream.
 func (t *suspensionTable) repeatAudit(now clock.Instant) {
 	if t.callers.Len() > 0 {
 		t.sweepAt = now
@@ -193,6 +193,15 @@ func auditSuspended(callers []*suspendedCaller) {
 			path, _ := protocol.NewPath(router) // One router is a valid path.
 			l.send(0, &protocol.Header{Path: path, Kind: protocol.KindMessage, IsReturn: true, Binding: l.binding}, body)
 		}
+	}
+}
+
+// EndSuspensions leaves the streams only the default timeout, until the next AdoptRanges.
+// It follows the denial of a bind, after which no router reports a revocation.
+func (l *Listener) EndSuspensions(now clock.Instant) {
+	if l.ranges.GetResumeTimeoutMs() != 0 {
+		l.ranges.ResumeTimeoutMs = 0
+		l.endpoint.suspensions.repeatAudit(now)
 	}
 }
 

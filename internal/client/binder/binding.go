@@ -127,6 +127,9 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 		if l.firstBoundAt == 0 && !isLoggingIn {
 			l.failStart(now, err)
 		}
+		if l.isRevokedBy(err) {
+			l.endpoint.EndSuspensions(now)
+		}
 		if b.hasReplacedService() && l.isRevokedBy(err) {
 			// The withdrawal that would have told of this revocation was taken for that of the deleted service.
 			l.replaceEndpoint(now, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -349,7 +350,9 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	}
 	// ConvertError turns a stale denial into UNAVAILABLE.
 	canResume := isUnsent || errors.Is(err, apierror.CircuitLost) || errors.Is(err, apierror.Unavailable)
-	canResume = canResume || errors.Is(err, apierror.NoTerminator) && c.mayHostSleep()
+	if errors.Is(err, apierror.NoTerminator) && c.mayHostSleep() {
+		canResume = canResume || !apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED)
+	}
 	if isRefusedDial := isUnsent && c.dial != nil && !c.mayHaveReachedHost; isRefusedDial || !canResume {
 		c.forgetCircuit()
 		c.stream.Detach(now)

@@ -94,7 +94,7 @@ func TestStreamSurvivesSleep(t *testing.T) {
 					wake()
 					// Nothing tells a device that runs of its network's return, so its attempts' backoff counts.
 					bound := map[bool]time.Duration{false: wakeBound, true: recoveryBound}[name == "no network"]
-					t.Log(s.waitUntil("the client reads what the host wrote", bound, func() bool { return opened.client.readSize > 0 }))
+					s.waitUntil("the client reads what the host wrote", bound, func() bool { return opened.client.readSize > 0 })
 					opened.client.finish()
 					s.expectDelivery(opened.client, time.Second)
 					s.waitUntil("the stream completes", time.Second, func() bool { return opened.client.hasReadEOF && opened.hosts[0].hasReadEOF })
@@ -246,19 +246,58 @@ func TestStreamSurvivesSleepOfAddressableHost(t *testing.T) {
 					}
 					s.runFor(duration)
 					wake()
-					t.Log(s.expectDelivery(opened.hosts[0], time.Minute))
-					s.expectDelivery(opened.client, time.Second)
+					// Only the client can resume, and it asks for the host often only while it has data.
+					s.expectDelivery(opened.client, recoveryBound)
+					s.expectDelivery(opened.hosts[0], time.Second)
 				})
 			}
 		}
 	}
 }
 
-func TestRestartOfAddressableHostResetsSuspendedStream(t *testing.T) {
-	s := newAddressableScript(t)
-	opened := s.openResumableStream(protocol.MaxResumeTimeout)
-	s.host.crash(stateSilent)
-	s.runFor(5 * time.Minute)
-	s.host.restart()
-	t.Log(s.waitUntil("reset", time.Minute, func() bool { return opened.client.err != nil }))
+func TestClientDoesNotWaitForAddressableHostThatHasLostStream(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		loseStream func(s *script)
+		bound      time.Duration
+	}{
+		"exit": {func(s *script) { s.host.crash(stateExited) }, 5 * time.Second},
+		"restart after a power loss": {func(s *script) {
+			s.host.crash(stateSilent)
+			s.runFor(5 * time.Minute)
+			s.host.restart()
+		}, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newAddressableScript(t)
+			opened := s.openResumableStream(protocol.MaxResumeTimeout)
+			testCase.loseStream(s)
+			opened.client.write(100)
+			s.expectReset(testCase.bound, opened.client)
+		})
+	}
+}
+
+func TestRevocationEndsResumableStreamOfAddressableHost(t *testing.T) {
+	for name, revoke := range definiteRevocations {
+		t.Run(name, func(t *testing.T) {
+			s := newAddressableScript(t)
+			opened := s.openResumableStream(protocol.MaxResumeTimeout)
+			revoke(s)
+			s.expectReset(healthyRevocationBound, opened.client, opened.hosts[0])
+		})
+		t.Run(name+" during the host's sleep", func(t *testing.T) {
+			s := newAddressableScript(t)
+			opened := s.openResumableStream(protocol.MaxResumeTimeout)
+			wake := s.host.suspend()
+			s.runFor(3 * time.Minute)
+			revoke(s)
+			opened.client.write(100)
+			s.runFor(time.Second)
+			wake()
+			s.expectReset(protocol.AuditTimeout+time.Second, opened.hosts[0])
+			if opened.hosts[0].readSize > 0 {
+				t.Error("the host has read data after the revocation")
+			}
+		})
+	}
 }
