@@ -47,7 +47,7 @@ type Spec struct {
 	OutputDirectory string
 	// DataDirectory holds the data directories of controllers and routers.
 	DataDirectory string
-	// Profile writes a CPU and a heap profile of each process.
+	// Profile writes a CPU profile of each process for each window, and a heap profile.
 	Profile bool
 	Verbose bool
 }
