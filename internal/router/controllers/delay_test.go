@@ -50,3 +50,17 @@ func TestFirstSlowLinkAfterHeartbeatIsAppliedAtOnce(t *testing.T) {
 		w.runFor(protocol.HeartbeatInterval)
 	}
 }
+
+// Quorum is lost. One survivor still answers requests, and its last status is from before that.
+func TestOwnerIsNotReplacedByControllerWhoseStatusIsLate(t *testing.T) {
+	w := newWorld(t)
+	owner, late := w.controllers[0], w.controllers[1]
+	late.isSilent, w.controllers[2].isSilent = true, true
+	for elapsed := time.Duration(0); elapsed < 2*staleAge; elapsed += 100 * time.Millisecond {
+		owner.status.AgeMs, late.lastReceived = elapsed.Milliseconds(), w.now
+		w.runFor(100 * time.Millisecond)
+		if selected, _ := w.pool.SelectOwner(w.now, owner.session); selected != owner.session || !late.session.IsResponsive() {
+			t.Fatalf("owner=%d after %s, expected controller 1 beside a responsive controller 2", selected.ID(), elapsed)
+		}
+	}
+}

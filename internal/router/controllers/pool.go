@@ -222,7 +222,11 @@ func (p *Pool) RunAtHeartbeat(run func(now clock.Instant)) {
 func (p *Pool) rankKnowledge(now clock.Instant) {
 	var highestIndex uint64
 	p.hadCurrent = p.hasCurrent
-	p.hasCurrent = p.hasResponsive(func(session *Session) bool { return session.isYoungerThan(currentAge) })
+	p.hasCurrent = p.hasResponsive(func(session *Session) bool {
+		// A busy controller may answer requests while its statuses are late, and its lease ages meanwhile.
+		lateness := max(0, now.Sub(session.statusAt)-protocol.StatusInterval)
+		return session.isYoungerThan(currentAge - lateness)
+	})
 	for _, session := range p.listResponsive() {
 		highestIndex = max(highestIndex, session.status.Index)
 		p.availableAt = now
