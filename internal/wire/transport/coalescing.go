@@ -14,6 +14,8 @@ const (
 	// A hop is busy if its frames change from one flow to another busySwitchCount times in one activityWindow.
 	busySwitchCount = 24
 	activityWindow  = 16 * time.Millisecond
+	// sharedCostRatio is below the CPU that a router needs with shared writes, over what it needs without.
+	sharedCostRatio = 0.4
 )
 
 // activityMeter tells whether a short wait saves writes, and whether the process needs that saving.
@@ -34,8 +36,7 @@ func (m *activityMeter) recordFrame(now clock.Instant, flow protocol.Flow, readC
 		m.isHopBusy = time.Duration(m.switchCount)*activityWindow >= busySwitchCount*elapsed
 		if m.isHopBusy {
 			usedTime, isExact := readCPUTime()
-			// A process has spare CPU below one core, which its lock can use, and below half of its capacity.
-			m.isProcessBusy = isExact && float64(usedTime-m.usedTime) >= float64(now.Sub(m.sampledAt))*min(resources.ReadCPUCapacity()/2, 1)
+			m.isProcessBusy = isExact && float64(usedTime-m.usedTime) >= float64(now.Sub(m.sampledAt))*m.computeBusyCPUCount()
 			m.usedTime, m.sampledAt = usedTime, now
 		}
 		m.switchCount, m.windowStart = 0, now
@@ -44,6 +45,16 @@ func (m *activityMeter) recordFrame(now clock.Instant, flow protocol.Flow, readC
 		m.lastFlow = flow
 		m.switchCount++
 	}
+}
+
+// computeBusyCPUCount returns the CPU use from which the process is busy. It has spare CPU below one core, which its lock can use,
+// and below half of its capacity. Shared writes lower its use, so a busy process stays busy down to sharedCostRatio of that.
+func (m *activityMeter) computeBusyCPUCount() float64 {
+	count := min(resources.ReadCPUCapacity()/2, 1)
+	if m.isProcessBusy {
+		return count * sharedCostRatio
+	}
+	return count
 }
 
 // shouldCoalesce also holds for a process that others leave little CPU, whose input already waits for longer than a write would.

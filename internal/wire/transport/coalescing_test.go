@@ -42,3 +42,33 @@ func TestOnlyABusyHopOfABusyProcessCoalesces(t *testing.T) {
 		})
 	}
 }
+
+func TestSharedWritesDoNotEndTheirOwnCause(t *testing.T) {
+	var meter activityMeter
+	var usedTime time.Duration
+	now := clock.Instant(time.Hour)
+	readCPUTime := func() (time.Duration, bool) { return usedTime, true }
+	// sendFrames returns the share of frames that waited. Those cost half of cpuCount.
+	sendFrames := func(cpuCount float64) float64 {
+		const frameCount, spacing = 10_000, coalescingDelay / 4
+		sharedCount := 0
+		for index := range uint64(frameCount) {
+			now = now.Add(spacing)
+			meter.recordFrame(now, protocol.Flow{Circuit: index}, readCPUTime)
+			cost := time.Duration(cpuCount * float64(spacing))
+			if meter.shouldCoalesce(func() time.Duration { return 0 }) {
+				sharedCount++
+				cost /= 2
+			}
+			usedTime += cost
+		}
+		return float64(sharedCount) / frameCount
+	}
+	busyCPUCount := meter.computeBusyCPUCount()
+	if share := sendFrames(1.2 * busyCPUCount); share < 0.95 {
+		t.Errorf("shared_share=%.2f above the threshold, expected at least 0.95", share)
+	}
+	if share := sendFrames(0.7 * busyCPUCount); share > 0.05 {
+		t.Errorf("shared_share=%.2f after the load has fallen, expected at most 0.05", share)
+	}
+}
