@@ -21,6 +21,8 @@ const (
 	// A read takes four times as much as the last one, within these bounds.
 	minReadSize = 8 << 10
 	maxReadSize = 256 << 10
+	// maxRawReadCount is how many reads may follow each other without a wait, or an ordinary system call.
+	maxRawReadCount = 4
 	// maxUnflushedSize is above any one write. Only TLS's answers to a peer's key updates can reach it.
 	maxUnflushedSize = 4 * maxWriteSize
 	// maxTransferredSize is below the 362 GiB that RFC 8446, section 5.5, allows for one key of AES-GCM. A link is replaced at half of it.
@@ -64,6 +66,8 @@ type socket struct {
 	input     buffer
 	readSize  int
 	readError error
+	// readCount counts the reads since the socket was last empty.
+	readCount int
 	// hasMoreInput says that the last read without raw filled the small buffer of TLS.
 	hasMoreInput bool
 
@@ -143,7 +147,7 @@ func (s *socket) Read(output []byte) (size int, err error) {
 func (s *socket) readInput(fileDescriptor uintptr) (isDone bool) {
 	s.input.reserve(min(max(4*s.readSize, minReadSize), maxReadSize))
 	read := ReadSocket
-	if s.readSize > minReadSize {
+	if s.readCount >= maxRawReadCount {
 		// This reader may never block. An ordinary call wakes the runtime's monitor thread, which then polls the other sockets.
 		read = readOrdinarily
 	}
@@ -151,12 +155,14 @@ func (s *socket) readInput(fileDescriptor uintptr) (isDone bool) {
 	if size > 0 {
 		s.input.extend(size)
 		s.readSize = size
+		s.readCount++
 		s.recordReceipt(size)
 		return true
 	}
 	s.input.release()
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
+		s.readCount = 0
 		return false
 	case errors.Is(err, syscall.EINTR):
 		return s.readInput(fileDescriptor)
