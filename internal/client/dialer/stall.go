@@ -23,8 +23,9 @@ const (
 // superviseSearches starts the rounds that are due for the target's dials and streams.
 func (t *target) superviseSearches(now clock.Instant) {
 	s := t.dialer.selector
-	hasListener := slices.ContainsFunc(t.offered, t.isUsable)
-	if len(t.waiting)+t.openingCount > 0 && (failure.IsRouterSpecific(t.resolveErr) || t.offered != nil && !hasListener) && !t.isHostOffline() {
+	// Each step runs this for every target, and most need no look at their offer.
+	hasListener := func() bool { return slices.ContainsFunc(t.offered, t.isUsable) }
+	if len(t.waiting)+t.openingCount > 0 && (failure.IsRouterSpecific(t.resolveErr) || t.offered != nil && !hasListener()) && !t.isHostOffline() {
 		t.startSearch(now, &t.search, 0, searchDelay, failure.IsConclusive(t.resolveErr))
 	}
 	for _, r := range t.remotes.Values() {
@@ -41,7 +42,7 @@ func (t *target) superviseSearches(now clock.Instant) {
 		if !r.search.HasFailure() {
 			r.wasIdle = now.Sub(r.writtenAt) >= searchDelay
 		}
-		isHostLikelyDead := (hasListener || t.host != "") && !s.IsPartitionLikely()
+		isHostLikelyDead := (hasListener() || t.host != "") && !s.IsPartitionLikely()
 		if isHostLikelyDead && r.wasIdle {
 			delay = lateSearchDelay - idleNoticeDelay
 		} else if isHostLikelyDead {

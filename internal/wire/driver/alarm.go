@@ -6,6 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/system/stack"
 )
 
 const (
@@ -32,7 +33,10 @@ type alarm struct {
 func newAlarm(run func()) *alarm {
 	a := &alarm{run: run}
 	a.deadline.Store(int64(clock.Never))
-	a.timer = time.AfterFunc(maxAlarmDelay, a.fire)
+	a.timer = time.AfterFunc(maxAlarmDelay, func() {
+		stack.GrowTo8KiB()
+		a.fire()
+	})
 	a.timer.Stop()
 	return a
 }
