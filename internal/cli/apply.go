@@ -59,9 +59,8 @@ func (a *application) printWriteReport(report writeReport) error {
 	})
 }
 
-// sendTransaction is api.Apply with short sources.
-func sendTransaction(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
-	aliases := manifest.ShortenSources(request.Transaction)
+// sendTransaction is api.Apply for a transaction whose sources use aliases.
+func sendTransaction(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest, aliases manifest.FileAliases) (*apiv1.ApplyResponse, error) {
 	if !request.DryRun && request.RequestId == "" {
 		request.RequestId = apiclient.NewRequestID()
 	}
@@ -79,7 +78,7 @@ func sendTransaction(ctx context.Context, api *apiclient.Client, request *apiv1.
 }
 
 func (a *application) applyAndPrint(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) error {
-	response, err := sendTransaction(ctx, api, request)
+	response, err := sendManifest(ctx, api, request)
 	if err != nil {
 		return err
 	}

@@ -47,15 +47,23 @@ func (l listing) withTruncated(truncated bool) listing {
 func (a *application) printListing(result listing, header string) error {
 	return a.writeResult(result, func(text *output.Text) {
 		text.WriteHeader(header)
-		for index := range result.Items {
-			text.WriteRow(result.formatRow(index)...)
-		}
-		if result.Truncated {
-			text.WriteLine("(truncated by --limit; index %d)", result.Index)
-		} else {
-			text.WriteLine("(index %d)", result.Index)
-		}
+		result.writeRows(text)
+		result.writeFooter(text)
 	})
+}
+
+func (l listing) writeRows(text *output.Text) {
+	for index := range l.Items {
+		text.WriteRow(l.formatRow(index)...)
+	}
+}
+
+func (l listing) writeFooter(text *output.Text) {
+	if l.Truncated {
+		text.WriteLine("(truncated by --limit; index %d)", l.Index)
+	} else {
+		text.WriteLine("(index %d)", l.Index)
+	}
 }
 
 func addLinearizableFlag(command *cobra.Command, linearizable *bool) {
@@ -83,6 +91,9 @@ func (a *application) newGetCommand() *cobra.Command {
 			}
 			if err := request.filter.prepare(kind.plural); err != nil {
 				return err
+			}
+			if kind.list == nil {
+				return a.printPages(kind.listStored(ctx, api, request), kind.header)
 			}
 			limit := request.Limit
 			request.Limit = request.filter.getRequestLimit(limit)

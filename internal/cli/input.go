@@ -39,14 +39,22 @@ func describeInput(path string) string {
 
 // readInput reads all of openInput(path).
 func (a *application) readInput(path string) ([]byte, error) {
+	return a.readLimitedInput(path, manifest.MaxFileSize)
+}
+
+func (a *application) readLimitedInput(path string, maxSize int64) ([]byte, error) {
+	tooLarge := newUsageError("%s exceeds the limit of %d MiB", describeInput(path), maxSize>>20)
+	if info, err := os.Stat(path); path != "-" && err == nil && info.Size() > maxSize {
+		return nil, tooLarge
+	}
 	file, err := a.openInput(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, manifest.MaxFileSize+1))
-	if len(content) > manifest.MaxFileSize {
-		return nil, newUsageError("%s exceeds the limit of %d MiB", describeInput(path), manifest.MaxFileSize>>20)
+	content, err := io.ReadAll(io.LimitReader(file, maxSize+1))
+	if int64(len(content)) > maxSize {
+		return nil, tooLarge
 	}
 	return content, asUsageError(err)
 }
@@ -85,7 +93,7 @@ func countOperations(transaction *apiv1.Transaction) int {
 }
 
 func (a *application) addManifestFile(merged *apiv1.Transaction, path string) error {
-	content, err := a.readInput(path)
+	content, err := a.readLimitedInput(path, manifest.MaxManifestSize)
 	if err != nil {
 		return err
 	}
@@ -96,8 +104,8 @@ func (a *application) addManifestFile(merged *apiv1.Transaction, path string) er
 	a.warnDecomposedName(transaction.Puts)
 	merged.Puts = append(merged.Puts, transaction.Puts...)
 	merged.Assertions = append(merged.Assertions, transaction.Assertions...)
-	if count := countOperations(merged); count > store.MaxOperations {
-		return newUsageError("%s: the files have object_count=%d, above limit=%d", describeInput(path), count, store.MaxOperations)
+	if count := countOperations(merged); count > manifest.MaxObjectCount {
+		return newUsageError("%s: the files have object_count=%d, above limit=%d", describeInput(path), count, manifest.MaxObjectCount)
 	}
 	return nil
 }

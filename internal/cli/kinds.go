@@ -32,7 +32,9 @@ type kind struct {
 	// stored is unspecified for runtime state.
 	stored apiv1.Kind
 	header string
-	list   listFunc
+	// Either list or convertPage is set. convertPage is for a kind that has no runtime state.
+	list        listFunc
+	convertPage func(*apiv1.ListResponse) listing
 }
 
 var kinds = []kind{
@@ -48,11 +50,11 @@ var kinds = []kind{
 		func(policy *apiv1.Policy) []any {
 			return []any{policy.Name, output.FormatEnum(policy.Action), formatSelector(policy.Identities), formatSelector(cmp.Or(policy.Services, policy.Routers))}
 		}),
-	{"router", "routers", apiv1.Kind_KIND_ROUTER, "NAME REGION TRANSIT ONLINE DRAINING ADDRESS DEVICES CIRCUITS VERSION CPU_PERCENT QUEUE_DELAY_MS STATE", listRouters},
-	{"device", "devices", apiv1.Kind_KIND_UNSPECIFIED, "NAME ONLINE ROUTERS SOURCE_ADDRESS VERSION LAST_SEEN", listDevices},
-	{"terminator", "terminators", apiv1.Kind_KIND_TERMINATOR, "NAME SERVICE ROUTER HOST ONLINE PROVISIONAL DISABLED CUT_OFF WEIGHT", listTerminators},
-	{"link", "links", apiv1.Kind_KIND_UNSPECIFIED, "NAME UP ROUND_TRIP", listLinks},
-	{"circuit", "circuits", apiv1.Kind_KIND_UNSPECIFIED, "ID SERVICE IDENTITY OWNER EPOCH PATH", listCircuits},
+	{"router", "routers", apiv1.Kind_KIND_ROUTER, "NAME REGION TRANSIT ONLINE DRAINING ADDRESS DEVICES CIRCUITS VERSION CPU_PERCENT QUEUE_DELAY_MS STATE", listRouters, nil},
+	{"device", "devices", apiv1.Kind_KIND_UNSPECIFIED, "NAME ONLINE ROUTERS SOURCE_ADDRESS VERSION LAST_SEEN", listDevices, nil},
+	{"terminator", "terminators", apiv1.Kind_KIND_TERMINATOR, "NAME SERVICE ROUTER HOST ONLINE PROVISIONAL DISABLED CUT_OFF WEIGHT", listTerminators, nil},
+	{"link", "links", apiv1.Kind_KIND_UNSPECIFIED, "NAME UP ROUND_TRIP", listLinks, nil},
+	{"circuit", "circuits", apiv1.Kind_KIND_UNSPECIFIED, "ID SERVICE IDENTITY OWNER EPOCH PATH", listCircuits, nil},
 	newStoredKind("host-setting", "host-settings", apiv1.Kind_KIND_HOST_SETTINGS, "NAME COST PRECEDENCE DISABLED WEIGHT", (*apiv1.Object).GetHostSettings,
 		func(settings *apiv1.HostSettings) []any {
 			return []any{settings.Name, settings.Cost, output.FormatEnum(settings.Precedence), settings.Disabled, max(settings.GetWeight(), 1)}
@@ -100,14 +102,20 @@ func completeKind(_ *cobra.Command, arguments []string, _ string) ([]string, cob
 }
 
 func newStoredKind[Item proto.Message](singular, plural string, stored apiv1.Kind, header string, getItem func(*apiv1.Object) Item, formatRow func(Item) []any) kind {
-	return kind{singular, plural, stored, header, func(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
-		response, err := api.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{stored}, Name: request.Name, Linearizable: request.Linearizable, Limit: request.Limit})
-		items := make([]Item, len(response.GetObjects()))
-		for index, object := range response.GetObjects() {
+	return kind{singular, plural, stored, header, nil, func(page *apiv1.ListResponse) listing {
+		items := make([]Item, len(page.Objects))
+		for index, object := range page.Objects {
 			items[index] = getItem(object)
 		}
-		return newListing(response.GetIndex(), items, formatRow).withTruncated(response.GetTruncated()), err
+		return newListing(page.Index, items, formatRow).withTruncated(page.Truncated)
 	}}
+}
+
+func (k kind) listStored(ctx context.Context, api *apiclient.Client, request listRequest) pageSource {
+	return func(visit func(listing) error) error {
+		stored := &apiv1.ListRequest{Kinds: []apiv1.Kind{k.stored}, Name: request.Name, Linearizable: request.Linearizable, Limit: request.Limit}
+		return api.VisitPages(ctx, stored, func(page *apiv1.ListResponse) error { return visit(k.convertPage(page)) })
+	}
 }
 
 func listRouters(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {

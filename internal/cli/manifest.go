@@ -26,7 +26,7 @@ func (a *application) newDiffCommand() *cobra.Command {
 				return err
 			}
 			transaction.Prune = prune
-			response, err := sendTransaction(ctx, api, &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})
+			response, err := sendManifest(ctx, api, &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})
 			if err != nil {
 				return err
 			}
@@ -66,31 +66,6 @@ func (a *application) newValidateCommand() *cobra.Command {
 		},
 	}
 	addManifestFlag(command, &paths)
-	return command
-}
-
-func (a *application) newExportCommand() *cobra.Command {
-	request := &apiv1.ListRequest{Kinds: manifest.ExportedKinds}
-	command := &cobra.Command{
-		Use: "export", Short: "Print the configuration as a file that apply accepts", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
-			response, err := api.List(ctx, request)
-			if err != nil {
-				return err
-			}
-			// On standard output, the index would make two exports of one configuration differ.
-			_, _ = fmt.Fprintf(a.stderr, "# index %d\n", response.Index)
-			if a.format != output.JSON {
-				return manifest.Export(a.stdout, response.Objects)
-			}
-			values, err := manifest.ExportValues(response.Objects)
-			if err != nil {
-				return err
-			}
-			return a.writeResult(values, nil)
-		}),
-	}
-	addLinearizableFlag(command, &request.Linearizable)
 	return command
 }
 

@@ -3,6 +3,7 @@ package output
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -51,7 +52,7 @@ func (f *Format) Write(destination io.Writer, document any, writeText func(*Text
 		return err
 	}
 	if *f == YAML {
-		return writeYAML(destination, encoded)
+		return writeYAML(destination, bytes.NewReader(encoded))
 	}
 	_, err = destination.Write(append(encoded, '\n'))
 	return err
@@ -80,6 +81,9 @@ func (t *Text) WriteRow(values ...any) {
 func (t *Text) WriteLine(format string, arguments ...any) {
 	fmt.Fprintln(t.writer, escapeControls(fmt.Sprintf(format, arguments...)))
 }
+
+// EndBlock writes the rows so far, so that they need no more memory. Later rows are aligned on their own.
+func (t *Text) EndBlock() { _ = t.writer.Flush() } // Format.Write reports the error.
 
 // escapeControls keeps stored text from injecting rows or terminal commands.
 func escapeControls(text string) string {

@@ -2,7 +2,6 @@ package output
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,8 +11,8 @@ import (
 // writeYAML converts a JSON object whose keys are identifiers. It streams,
 // because a YAML library's syntax tree of 300,000 items takes gigabytes.
 // Strings stay quoted, so that no YAML version reads one as another type.
-func writeYAML(destination io.Writer, encodedJSON []byte) error {
-	converter := yamlConverter{json.NewDecoder(bytes.NewReader(encodedJSON)), bufio.NewWriter(destination)}
+func writeYAML(destination io.Writer, encodedJSON io.Reader) error {
+	converter := yamlConverter{json.NewDecoder(encodedJSON), bufio.NewWriter(destination)}
 	converter.decoder.UseNumber()
 	return errors.Join(converter.convertValue("", "", ""), converter.writer.Flush())
 }

@@ -48,7 +48,7 @@ type csvHeader struct {
 // and start with FILE:LINE. The identities leave admin, blocked and keys unset, so
 // that an import keeps the stored values.
 func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
-	file, err := decodeText(fileName, data)
+	file, err := decodeText(fileName, data, MaxFileSize)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 // MayEndWithinCell reports whether a file that ParseCSV accepts ends in a name or attributes
 // with neither a line ending nor a closing quote, so that this cell may be truncated.
 func MayEndWithinCell(data []byte) bool {
-	file, err := decodeText("", data)
+	file, err := decodeText("", data, MaxFileSize)
 	if err != nil || bytes.HasSuffix(file.Text, []byte("\n")) || bytes.HasSuffix(file.Text, []byte(`"`)) {
 		return false
 	}

@@ -155,8 +155,10 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 	if identity, _ := message.(*apiv1.Identity); identity.GetSelfEnrolled() && (identity.Staff == nil || len(identity.Attributes) > 0) {
 		return d.file.NewError(node.Line, "self_enrolled requires staff, and no attributes")
 	}
-	if count := len(d.transaction.Puts) + len(d.transaction.Assertions); isValidationDue(count) || count > store.MaxOperations {
-		return store.Validate(d.transaction)
+	if count := countOperations(d.transaction); count > MaxObjectCount {
+		return d.file.NewError(node.Line, "%v", CheckObjectCount(count, 0))
+	} else if isValidationDue(count) {
+		return validateManifest(d.transaction)
 	}
 	return nil
 }

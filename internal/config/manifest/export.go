@@ -1,17 +1,18 @@
 package manifest
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -29,77 +30,57 @@ const selfEnrolledField = "self_enrolled"
 // a time. The library quotes only what YAML 1.2 would misread.
 var ambiguousScalar = regexp.MustCompile(`^(?i:y|n|yes|no|on|off|true|false|null|=|<<)$|^[-+.0-9]`)
 
-// Export writes objects as YAML documents that Parse accepts. Each starts with
-// "---", so the outputs of several calls may be concatenated.
-func Export(writer io.Writer, objects []*apiv1.Object) error {
-	buffered := bufio.NewWriter(writer)
-	var text bytes.Buffer
-	for _, object := range omitProviderClaims(objects) {
-		document, err := encodeDocument(object)
-		if err != nil {
-			return err
-		}
-		text.Reset()
-		if err := writeYAML(&text, document); err != nil {
-			return err
-		}
-		fmt.Fprintf(buffered, "---\n%s", escapeReplacementCharacter(text.Bytes()))
+// WriteDocuments writes the objects that a Selection has chosen as YAML documents that Parse accepts.
+// Each starts with "---", so the outputs of several calls may be concatenated.
+func WriteDocuments(writer io.Writer, objects []*apiv1.Object) error {
+	texts, err := encodeInParallel(objects, func(document *yaml.Node) ([]byte, error) {
+		text := bytes.NewBufferString("---\n")
+		err := writeYAML(text, document)
+		return text.Bytes(), err
+	})
+	if err == nil {
+		_, err = writer.Write(bytes.Join(texts, nil))
 	}
-	return buffered.Flush()
+	return err
 }
 
-// ExportValues returns the documents of Export as JSON.
-func ExportValues(objects []*apiv1.Object) ([]json.RawMessage, error) {
-	values := make([]json.RawMessage, 0, len(objects))
-	for _, object := range omitProviderClaims(objects) {
-		document, err := encodeDocument(object)
-		if err != nil {
-			return nil, err
-		}
+// EncodeValues returns the documents of WriteDocuments as JSON.
+func EncodeValues(objects []*apiv1.Object) ([]json.RawMessage, error) {
+	return encodeInParallel(objects, func(document *yaml.Node) (json.RawMessage, error) {
 		var fields map[string]any
 		if err := document.Decode(&fields); err != nil {
 			return nil, err
 		}
-		encoded, err := json.Marshal(fields)
-		if err != nil {
-			return nil, err
-		}
-		values = append(values, escapeReplacementCharacter(encoded))
+		return json.Marshal(fields)
+	})
+}
+
+// encodeInParallel returns the text of the document of each of objects.
+func encodeInParallel[Text ~[]byte](objects []*apiv1.Object, formatDocument func(*yaml.Node) (Text, error)) ([]Text, error) {
+	var workers errgroup.Group
+	texts, workerCount := make([]Text, len(objects)), runtime.GOMAXPROCS(0)
+	for worker := range workerCount {
+		workers.Go(func() error {
+			for index := worker; index < len(objects); index += workerCount {
+				document, err := encodeDocument(objects[index])
+				if err != nil {
+					return err
+				}
+				text, err := formatDocument(document)
+				if err != nil {
+					return err
+				}
+				texts[index] = escapeReplacementCharacter(text)
+			}
+			return nil
+		})
 	}
-	return values, nil
+	return texts, workers.Wait()
 }
 
 // escapeReplacementCharacter escapes U+FFFD, which Parse takes for a wrong encoding. text has it only in double quotes.
 func escapeReplacementCharacter(text []byte) []byte {
 	return bytes.ReplaceAll(text, []byte("\ufffd"), []byte(`\ufffd`))
-}
-
-// omitProviderClaims leaves out the identities that ID tokens created, since a manifest would make their
-// attributes permanent. One that an operator has configured or named remains, without its attributes.
-func omitProviderClaims(objects []*apiv1.Object) []*apiv1.Object {
-	isNamed := map[string]bool{}
-	for _, object := range objects {
-		isNamed[object.GetHostSettings().GetHost()] = true
-		for _, name := range object.GetPolicy().GetIdentities().GetNames() {
-			isNamed[name] = true
-		}
-	}
-	exported := make([]*apiv1.Object, 0, len(objects))
-	for _, object := range objects {
-		switch identity := object.GetIdentity(); {
-		case !identity.GetSelfEnrolled():
-		case identity.Staff == nil:
-			object = object.CloneVT()
-			object.GetIdentity().SelfEnrolled = false
-		case isNamed[identity.Name] || identity.GetAdmin() || identity.GetBlocked() || identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED:
-			object = object.CloneVT()
-			object.GetIdentity().Attributes = nil
-		default:
-			continue
-		}
-		exported = append(exported, object)
-	}
-	return exported
 }
 
 // hasPastedValue reports whether checkPastedValue refuses a value in mapping, which encodes a message of type descriptor.

@@ -15,9 +15,9 @@ import (
 func parseExports(t *testing.T, objects []*apiv1.Object) []*apiv1.Transaction {
 	t.Helper()
 	var text bytes.Buffer
-	values, valuesError := ExportValues(objects)
+	values, valuesError := exportValues(objects)
 	encoded, err := json.Marshal(values)
-	if err := errors.Join(err, valuesError, Export(&text, objects)); err != nil {
+	if err := errors.Join(err, valuesError, exportYAML(&text, objects)); err != nil {
 		t.Fatal(err)
 	}
 	return []*apiv1.Transaction{parseValid(t, text.Bytes()), parseValid(t, encoded)}

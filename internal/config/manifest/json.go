@@ -11,7 +11,6 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/system/textfile"
 )
 
@@ -71,7 +70,7 @@ func readJSON(file *textfile.File, visit func(*yaml.Node) error) error {
 	reader.UseNumber()
 	isInArray := false
 	// One array of objects takes two more steps than it has objects.
-	for range store.MaxOperations + 3 {
+	for range MaxObjectCount + 3 {
 		token, err := reader.Token()
 		switch {
 		case errors.Is(err, io.EOF) && !isInArray:
@@ -91,7 +90,7 @@ func readJSON(file *textfile.File, visit func(*yaml.Node) error) error {
 			}
 		}
 	}
-	return file.NewError(reader.advanceLine(), "the file exceeds the limit of %d objects", store.MaxOperations)
+	return file.NewError(reader.advanceLine(), "the file exceeds the limit of %d objects", MaxObjectCount)
 }
 
 func (r *jsonReader) newSyntaxError(err error) error {

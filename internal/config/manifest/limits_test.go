@@ -60,7 +60,7 @@ func TestJSONSyntaxErrorsAfterTheCheckedPrefix(t *testing.T) {
 func TestExportQuotesWhatOlderYAMLMisreads(t *testing.T) {
 	for _, name := range []string{"no", "On", "y", "12:34:56", "1_000", "2027-01-08", "007"} {
 		var exported bytes.Buffer
-		if err := Export(&exported, []*apiv1.Object{store.NewObject(&apiv1.Service{Name: name, Attributes: []string{name}})}); err != nil {
+		if err := exportYAML(&exported, []*apiv1.Object{store.NewObject(&apiv1.Service{Name: name, Attributes: []string{name}})}); err != nil {
 			t.Fatal(err)
 		}
 		if strings.Count(exported.String(), `"`+name+`"`) != 2 {

@@ -46,7 +46,7 @@ func exportSnapshot(t testing.TB, snapshot *store.Snapshot) []byte {
 	var exported bytes.Buffer
 	for _, kind := range ExportedKinds {
 		objects, _ := snapshot.List(kind, store.ListOptions{})
-		if err := Export(&exported, objects); err != nil {
+		if err := exportYAML(&exported, objects); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -173,13 +173,13 @@ func TestExportRoundTripsWithoutKeys(t *testing.T) {
 
 func TestExportValuesRoundTripThroughJSON(t *testing.T) {
 	transaction := parseValid(t, append(readWarehouse(t), "---\n{kind: Identity, name: '007', attributes: ['true', '2024-01-02']}"...))
-	values, err := ExportValues(transaction.Puts)
+	values, err := exportValues(transaction.Puts)
 	if err != nil {
 		t.Fatal(err)
 	}
 	encoded, err := json.Marshal(values)
 	var expected, actual bytes.Buffer
-	if err := errors.Join(err, Export(&expected, transaction.Puts), Export(&actual, parseValid(t, encoded).Puts)); err != nil || actual.String() != expected.String() {
+	if err := errors.Join(err, exportYAML(&expected, transaction.Puts), exportYAML(&actual, parseValid(t, encoded).Puts)); err != nil || actual.String() != expected.String() {
 		t.Errorf("exported %s with error=%v, expected %s", &actual, err, &expected)
 	}
 }

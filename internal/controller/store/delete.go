@@ -52,47 +52,6 @@ func (e *edit) removeObject(kind apiv1.Kind, id uint32) {
 	}
 }
 
-// pruneScope records which protected classes of object a transaction manages.
-// Pruning them by omission would lock administrators out or disconnect every device.
-type pruneScope struct {
-	admins, routers, routerPolicies bool
-}
-
-func (e *edit) pruneObjects() {
-	var scope pruneScope
-	listed := make(map[objectID]bool, len(e.transaction.Puts))
-	for _, object := range e.transaction.Puts {
-		kind := ObjectKind(object)
-		listed[objectID{kind, e.base.findTable(kind).findID(ObjectName(object))}] = true
-		scope.admins = scope.admins || object.GetIdentity().GetAdmin()
-		scope.routers = scope.routers || kind == apiv1.Kind_KIND_ROUTER
-		scope.routerPolicies = scope.routerPolicies || object.GetPolicy().GetAction() == apiv1.Action_ACTION_USE_ROUTER
-	}
-	for _, kind := range []apiv1.Kind{
-		apiv1.Kind_KIND_IDENTITY, apiv1.Kind_KIND_SERVICE, apiv1.Kind_KIND_POLICY, apiv1.Kind_KIND_ROUTER,
-		apiv1.Kind_KIND_TERMINATOR, apiv1.Kind_KIND_HOST_SETTINGS, apiv1.Kind_KIND_OIDC_PROVIDER,
-	} {
-		for id := range e.base.findTable(kind).allIDs() {
-			if !listed[objectID{kind, id}] && e.base.isPrunable(kind, id, scope) {
-				e.removeObject(kind, id)
-			}
-		}
-	}
-}
-
-func (s *Snapshot) isPrunable(kind apiv1.Kind, id uint32, scope pruneScope) bool {
-	switch kind {
-	case apiv1.Kind_KIND_IDENTITY:
-		_, row := s.identities.findRow(id)
-		return !row.has(flagSelfEnrolled) && (scope.admins || !row.has(flagAdmin))
-	case apiv1.Kind_KIND_POLICY:
-		return scope.routerPolicies || s.policies.rows.Get(id).Action != apiv1.Action_ACTION_USE_ROUTER
-	case apiv1.Kind_KIND_ROUTER:
-		return scope.routers && !s.routers.rows.Get(id).SelfEnrolled
-	}
-	return true
-}
-
 // removeExpiredTokens runs when a token is added. It deletes in order of creation
 // and stops at the first live token, so its amortized cost is constant.
 func (e *edit) removeExpiredTokens() {

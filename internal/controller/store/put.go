@@ -139,6 +139,18 @@ func keepIfEmpty[T any](given, stored []T) []T {
 	return given
 }
 
+// KeepsIdentity is true only if put changes nothing in stored, whatever else its transaction holds. It must agree with mergeIdentity.
+func KeepsIdentity(put, stored *apiv1.Identity) bool {
+	return !slices.Contains([]bool{
+		put.Id == 0 && put.Staff == nil && stored.Staff == nil,
+		slices.Equal(sortUnique(slices.Clone(put.Attributes)), stored.Attributes),
+		put.Admin == nil || put.GetAdmin() == stored.GetAdmin(),
+		put.Role == nil || put.GetRole() == stored.GetRole(),
+		put.Blocked == nil || put.GetBlocked() == stored.GetBlocked(),
+		len(put.PublicKey) == 0 || slices.Equal(put.PublicKey, stored.PublicKey),
+	}, false)
+}
+
 func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	if identity.Staff != nil {
 		if _, err := e.resolveName(apiv1.Kind_KIND_OIDC_PROVIDER, identity.Staff.Provider); err != nil {

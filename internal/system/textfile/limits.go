@@ -6,15 +6,16 @@ import "bytes"
 // bytes for each value, so the limits are checked on the text.
 const (
 	// MaxDocumentValues bounds the values of one YAML document or JSON object.
-	MaxDocumentValues = 1_000_000
-	maxDocumentSize   = 32 << 20
-	maxDocumentCount  = 1 << 20
+	MaxDocumentValues     = 1_000_000
+	maxDocumentSize       = 32 << 20
+	maxDocumentCount      = 1 << 23
+	maxEmptyDocumentCount = 1 << 20
 )
 
 // checkDocumentLimits counts the indicators that can start a YAML value. Each
 // starts at most two. Those in strings and comments count too.
 func (f *File) checkDocumentLimits() error {
-	var start, valueCount, documentCount int
+	var start, valueCount, documentCount, emptyCount int
 	for offset, character := range f.Text {
 		switch character {
 		case ',', ':', '[', '{', '?', '#':
@@ -24,7 +25,10 @@ func (f *File) checkDocumentLimits() error {
 			if startsWithToken(rest, "-") {
 				valueCount++
 			} else if (offset == 0 || f.Text[offset-1] == '\n') && startsWithToken(rest, "---") {
-				start = offset
+				// The last dash of the previous marker has counted as a value.
+				if start = offset; valueCount <= 1 {
+					emptyCount++
+				}
 				valueCount = 0
 				documentCount++
 			}
@@ -32,8 +36,8 @@ func (f *File) checkDocumentLimits() error {
 		switch {
 		case valueCount > MaxDocumentValues || offset-start > maxDocumentSize:
 			return f.NewError(f.FindLine(start), "the YAML document exceeds the limit of %d values or %d MiB; separate objects with ---", MaxDocumentValues, maxDocumentSize>>20)
-		case documentCount > maxDocumentCount:
-			return f.NewError(f.FindLine(start), "the file exceeds the limit of %d YAML documents", maxDocumentCount)
+		case documentCount > maxDocumentCount || emptyCount > maxEmptyDocumentCount:
+			return f.NewError(f.FindLine(start), "the file exceeds the limit of %d YAML documents, or %d empty ones", maxDocumentCount, maxEmptyDocumentCount)
 		}
 	}
 	return nil

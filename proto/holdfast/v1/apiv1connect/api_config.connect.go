@@ -46,6 +46,9 @@ const (
 	ConfigServiceResolveRequestProcedure = "/holdfast.v1.ConfigService/ResolveRequest"
 	// ConfigServiceListProcedure is the fully-qualified name of the ConfigService's List RPC.
 	ConfigServiceListProcedure = "/holdfast.v1.ConfigService/List"
+	// ConfigServiceStreamListProcedure is the fully-qualified name of the ConfigService's StreamList
+	// RPC.
+	ConfigServiceStreamListProcedure = "/holdfast.v1.ConfigService/StreamList"
 	// ConfigServiceCreateEnrollmentProcedure is the fully-qualified name of the ConfigService's
 	// CreateEnrollment RPC.
 	ConfigServiceCreateEnrollmentProcedure = "/holdfast.v1.ConfigService/CreateEnrollment"
@@ -66,6 +69,8 @@ type ConfigServiceClient interface {
 	// Settles an OUTCOME_UNKNOWN. It commits an abort if the request has not applied.
 	ResolveRequest(context.Context, *v1.ResolveRequestRequest) (*v1.ResolveRequestResponse, error)
 	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
+	// Sends the result of List in pages, all from one snapshot. It takes no name. v0.4.1 lacks it.
+	StreamList(context.Context, *v1.ListRequest) (*connect.ServerStreamForClient[v1.ListResponse], error)
 	// Needs quorum.
 	CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error)
 	Explain(context.Context, *v1.ExplainRequest) (*v1.ExplainResponse, error)
@@ -105,6 +110,12 @@ func NewConfigServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(configServiceMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
+		streamList: connect.NewClient[v1.ListRequest, v1.ListResponse](
+			httpClient,
+			baseURL+ConfigServiceStreamListProcedure,
+			connect.WithSchema(configServiceMethods.ByName("StreamList")),
+			connect.WithClientOptions(opts...),
+		),
 		createEnrollment: connect.NewClient[v1.CreateEnrollmentRequest, v1.CreateEnrollmentResponse](
 			httpClient,
 			baseURL+ConfigServiceCreateEnrollmentProcedure,
@@ -137,6 +148,7 @@ type configServiceClient struct {
 	apply             *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
 	resolveRequest    *connect.Client[v1.ResolveRequestRequest, v1.ResolveRequestResponse]
 	list              *connect.Client[v1.ListRequest, v1.ListResponse]
+	streamList        *connect.Client[v1.ListRequest, v1.ListResponse]
 	createEnrollment  *connect.Client[v1.CreateEnrollmentRequest, v1.CreateEnrollmentResponse]
 	explain           *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
 	block             *connect.Client[v1.BlockRequest, v1.BlockResponse]
@@ -168,6 +180,11 @@ func (c *configServiceClient) List(ctx context.Context, req *v1.ListRequest) (*v
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// StreamList calls holdfast.v1.ConfigService.StreamList.
+func (c *configServiceClient) StreamList(ctx context.Context, req *v1.ListRequest) (*connect.ServerStreamForClient[v1.ListResponse], error) {
+	return c.streamList.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // CreateEnrollment calls holdfast.v1.ConfigService.CreateEnrollment.
@@ -214,6 +231,8 @@ type ConfigServiceHandler interface {
 	// Settles an OUTCOME_UNKNOWN. It commits an abort if the request has not applied.
 	ResolveRequest(context.Context, *v1.ResolveRequestRequest) (*v1.ResolveRequestResponse, error)
 	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
+	// Sends the result of List in pages, all from one snapshot. It takes no name. v0.4.1 lacks it.
+	StreamList(context.Context, *v1.ListRequest, *connect.ServerStream[v1.ListResponse]) error
 	// Needs quorum.
 	CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error)
 	Explain(context.Context, *v1.ExplainRequest) (*v1.ExplainResponse, error)
@@ -249,6 +268,12 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(configServiceMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
+	configServiceStreamListHandler := connect.NewServerStreamHandlerSimple(
+		ConfigServiceStreamListProcedure,
+		svc.StreamList,
+		connect.WithSchema(configServiceMethods.ByName("StreamList")),
+		connect.WithHandlerOptions(opts...),
+	)
 	configServiceCreateEnrollmentHandler := connect.NewUnaryHandlerSimple(
 		ConfigServiceCreateEnrollmentProcedure,
 		svc.CreateEnrollment,
@@ -281,6 +306,8 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 			configServiceResolveRequestHandler.ServeHTTP(w, r)
 		case ConfigServiceListProcedure:
 			configServiceListHandler.ServeHTTP(w, r)
+		case ConfigServiceStreamListProcedure:
+			configServiceStreamListHandler.ServeHTTP(w, r)
 		case ConfigServiceCreateEnrollmentProcedure:
 			configServiceCreateEnrollmentHandler.ServeHTTP(w, r)
 		case ConfigServiceExplainProcedure:
@@ -308,6 +335,10 @@ func (UnimplementedConfigServiceHandler) ResolveRequest(context.Context, *v1.Res
 
 func (UnimplementedConfigServiceHandler) List(context.Context, *v1.ListRequest) (*v1.ListResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.List is not implemented"))
+}
+
+func (UnimplementedConfigServiceHandler) StreamList(context.Context, *v1.ListRequest, *connect.ServerStream[v1.ListResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.StreamList is not implemented"))
 }
 
 func (UnimplementedConfigServiceHandler) CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error) {
