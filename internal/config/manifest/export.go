@@ -34,6 +34,9 @@ var ambiguousScalar = regexp.MustCompile(`^(?i:y|n|yes|no|on|off|true|false|null
 // Each starts with "---", so the outputs of several calls may be concatenated.
 func WriteDocuments(writer io.Writer, objects []*apiv1.Object) error {
 	texts, err := encodeInParallel(objects, func(document *yaml.Node) ([]byte, error) {
+		if text, isPlain := appendPlainDocument([]byte("---\n"), document); isPlain {
+			return text, nil
+		}
 		text := bytes.NewBufferString("---\n")
 		err := writeYAML(text, document)
 		return text.Bytes(), err
@@ -115,6 +118,38 @@ func encodeDocument(object *apiv1.Object) (*yaml.Node, error) {
 	}
 	document.Content = slices.Insert(document.Content, 0, encodeString("kind"), encodeString(string(message.Descriptor().Name())))
 	return document, nil
+}
+
+// appendPlainDocument is writeYAML for a document of only plain words and lists of those, as most
+// identities are. The library takes ten times as long.
+func appendPlainDocument(text []byte, document *yaml.Node) (_ []byte, isPlain bool) {
+	for pair := range slices.Chunk(document.Content, 2) {
+		text = append(append(text, pair[0].Value...), ": "...)
+		words, isList := pair[1:], pair[1].Kind == yaml.SequenceNode
+		if isList {
+			words, text = pair[1].Content, append(text, '[')
+		}
+		for index, word := range words {
+			if !isPlainWord(word) {
+				return nil, false
+			}
+			if index > 0 {
+				text = append(text, ", "...)
+			}
+			text = append(text, word.Value...)
+		}
+		if isList {
+			text = append(text, ']')
+		}
+		text = append(text, '\n')
+	}
+	return text, true
+}
+
+// isPlainWord relies on encodeString having quoted what YAML reads as another type.
+func isPlainWord(node *yaml.Node) bool {
+	const plainCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-."
+	return node.Style == 0 && node.Value != "" && strings.Trim(node.Value, plainCharacters) == ""
 }
 
 func writeYAML(writer io.Writer, node *yaml.Node) error {

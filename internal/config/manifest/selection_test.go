@@ -1,10 +1,12 @@
 package manifest
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -38,5 +40,27 @@ func TestSelectionDoesNotDependOnPages(t *testing.T) {
 		if expected := "[sso device named wms dial]"; fmt.Sprint(names) != expected {
 			t.Errorf("page_length=%d: names = %v, expected %s", pageLength, names, expected)
 		}
+	}
+}
+
+func TestPlainDocumentsEqualThoseOfTheLibrary(t *testing.T) {
+	plainCount := 0
+	for _, name := range []string{"scanner-1", "a.b", "NULL", "Yes", "1e3", "e3", "-", ".inf", "inf", "a b", "a,b", "a:b", "_1", "~", "é", strings.Repeat("long", 60)} {
+		for _, object := range store.Put(&apiv1.Identity{Name: name, Attributes: []string{name, "x", name}, Admin: new(true)}, &apiv1.HostSettings{Service: name, Cost: 7},
+			&apiv1.Policy{Name: name, Identities: &apiv1.Selector{All: true}}).Puts {
+			var expected bytes.Buffer
+			document, err := encodeDocument(object)
+			if err != nil || writeYAML(&expected, document) != nil {
+				t.Fatalf("cannot encode %v: %v", object, err)
+			}
+			if text, isPlain := appendPlainDocument(nil, document); isPlain {
+				if plainCount++; string(text) != expected.String() {
+					t.Errorf("text = %q, expected %q", text, &expected)
+				}
+			}
+		}
+	}
+	if plainCount != 10 {
+		t.Errorf("plain_count=%d, expected two documents for each of five plain names", plainCount)
 	}
 }

@@ -27,8 +27,6 @@ type host struct {
 	routers, onlineRouters []ids.Router
 	// unheardRouters have links, and last announced it as online. This controller would not hear of its exit there.
 	unheardRouters []ids.Router
-	// bindsByInstance divides the announcements at onlineRouters and unheardRouters among its instances.
-	bindsByInstance map[string][]bind
 	// protocols holds the TargetProtocol of each of its online listeners.
 	protocols []string
 	// terminatorCount is the number of its rows in ListTerminators.
@@ -87,13 +85,54 @@ func (v *View) listHosts(service ids.Service) []*host {
 	return v.hosts[service]
 }
 
+// findHostKey returns false unless the configuration lets announced serve.
+func (v *View) findHostKey(announced *routing.TerminatorStatus) (key hostKey, isValid bool) {
+	if key = (hostKey{service: announced.Service, identity: announced.Host}); announced.Host == 0 {
+		key.terminator = v.Snapshot.Terminator(announced.Instance)
+	}
+	return key, announced.Allowed && (key.identity != 0 || key.terminator != nil)
+}
+
+func (v *View) isDisabled(key hostKey) bool {
+	return key.terminator.GetDisabled() || v.Snapshot.HostSettings(key.service, key.identity).GetDisabled()
+}
+
+// servesOtherSites reports whether announced, which is online, takes new circuits from other sites.
+func (v *View) servesOtherSites(announced *routing.TerminatorStatus) bool {
+	key, isValid := v.findHostKey(announced)
+	return isValid && v.Topology().core[announced.Router] && !v.isDisabled(key)
+}
+
+// ServiceSummary describes the online terminators of one service. IsReachable means that one takes new circuits from other sites.
+type ServiceSummary struct {
+	OnlineCount int32
+	IsReachable bool
+}
+
+// SummarizeServices covers the services with an online terminator. It retains nothing for a host.
+func (v *View) SummarizeServices() map[ids.Service]ServiceSummary {
+	summaries := make(map[ids.Service]ServiceSummary, v.Snapshot.Count(apiv1.Kind_KIND_SERVICE))
+	for _, announced := range v.network.ListTerminators() {
+		if v.IsOnline(announced) {
+			known := summaries[announced.Service]
+			summaries[announced.Service] = ServiceSummary{known.OnlineCount + 1, known.IsReachable || v.servesOtherSites(&announced)}
+		}
+	}
+	for service := range v.Snapshot.Services() {
+		if service.Addressable {
+			summaries[ids.Service(service.Id)] = ServiceSummary{IsReachable: v.countBoundHosts(ids.Service(service.Id)) > 0}
+		}
+	}
+	return summaries
+}
+
 func (v *View) indexHosts() {
 	v.hosts = map[ids.Service][]*host{}
 	byKey := map[hostKey]*host{}
 	addHost := func(key hostKey, router ids.Router) *host {
 		found := byKey[key]
 		if found == nil {
-			found = &host{hostKey: key, isDisabled: key.terminator.GetDisabled() || v.Snapshot.HostSettings(key.service, key.identity).GetDisabled()}
+			found = &host{hostKey: key, isDisabled: v.isDisabled(key)}
 			byKey[key] = found
 			v.hosts[key.service] = append(v.hosts[key.service], found)
 		}
@@ -113,11 +152,8 @@ func (v *View) indexHosts() {
 		terminators = slices.Concat(terminators, v.network.ListHostTerminators(named.service, named.identity))
 	}
 	for _, announced := range terminators {
-		key := hostKey{service: announced.Service, identity: announced.Host}
-		if announced.Host == 0 {
-			key.terminator = v.Snapshot.Terminator(announced.Instance)
-		}
-		if !announced.Allowed || key.identity == 0 && key.terminator == nil {
+		key, isValid := v.findHostKey(&announced)
+		if !isValid {
 			continue
 		}
 		found := addHost(key, announced.Router)
@@ -127,10 +163,6 @@ func (v *View) indexHosts() {
 		if !announced.Online || !v.isAlive(announced.Router) {
 			continue
 		}
-		if found.bindsByInstance == nil {
-			found.bindsByInstance = map[string][]bind{}
-		}
-		found.bindsByInstance[announced.Instance] = append(found.bindsByInstance[announced.Instance], bind{announced.Router, announced.Location})
 		if v.IsOnline(announced) {
 			found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
 			found.protocols = append(found.protocols, announced.TargetProtocol)

@@ -6,12 +6,36 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // bind is an instance's announcement at one router.
 type bind struct {
-	router ids.Router
+	host     ids.Identity
+	instance string
+	router   ids.Router
 	routing.HostLocation
+	// isReachable means that other sites have a path to router.
+	isReachable bool
+}
+
+func compareInstances(a, b bind) int {
+	return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.instance, b.instance))
+}
+
+// serviceBinds holds the binds of the hosts that are online and enabled.
+// The last announcement of an unheard router counts, because other controllers may hear it.
+type serviceBinds map[ids.Service][]bind
+
+func (v *View) indexBinds() serviceBinds {
+	binds := make(serviceBinds, v.Snapshot.Count(apiv1.Kind_KIND_SERVICE))
+	for _, announced := range v.network.ListTerminators() {
+		key, isValid := v.findHostKey(&announced)
+		if isOnline := announced.Online && v.isAlive(announced.Router); isValid && isOnline && !v.isDisabled(key) {
+			binds[key.service] = append(binds[key.service], bind{key.identity, announced.Instance, announced.Router, announced.Location, v.Topology().core[announced.Router]})
+		}
+	}
+	return binds
 }
 
 // instance is one process that hosts a service.
@@ -22,21 +46,21 @@ type instance struct {
 	regions []string
 }
 
-// listInstances returns the instances of the hosts of service that other sites reach.
-// The last announcement of an unheard router counts, because other controllers may hear it.
-func (v *View) listInstances(service ids.Service) (instances []instance) {
-	for _, found := range v.listHosts(service) {
-		for _, binds := range found.bindsByInstance {
-			var routers []ids.Router
-			for _, each := range binds {
-				if v.Topology().core[each.router] {
-					routers = appendUnique(routers, each.router)
-				}
-			}
-			if len(routers) > 0 && !found.isDisabled {
-				instances = append(instances, instance{routers, v.listPossibleRegions(binds)})
+// listInstances returns the instances that other sites reach. It sorts binds, which are those of one service.
+func (v *View) listInstances(binds []bind) (instances []instance) {
+	slices.SortFunc(binds, compareInstances)
+	for len(binds) > 0 {
+		var routers []ids.Router
+		count := 0
+		for ; count < len(binds) && compareInstances(binds[0], binds[count]) == 0; count++ {
+			if binds[count].isReachable {
+				routers = appendUnique(routers, binds[count].router)
 			}
 		}
+		if len(routers) > 0 {
+			instances = append(instances, instance{routers, v.listPossibleRegions(binds[:count])})
+		}
+		binds = binds[count:]
 	}
 	return instances
 }

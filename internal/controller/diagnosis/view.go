@@ -61,7 +61,7 @@ type View struct {
 // NewView returns the View of the named controller at cluster time nowMs.
 func NewView(controller string, state decision.State, network Network, devices *presence.Table, nowMs int64) *View {
 	v := &View{
-		State: state, Snapshot: state.Snapshot, Routers: map[ids.Router]routing.RouterStatus{},
+		State: state, Snapshot: state.Snapshot, Routers: make(map[ids.Router]routing.RouterStatus, state.Snapshot.Count(apiv1.Kind_KIND_ROUTER)),
 		controller: controller, nowMs: nowMs, network: network, devices: devices,
 	}
 	for _, router := range network.ListRouters() {

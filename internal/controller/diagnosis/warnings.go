@@ -37,11 +37,12 @@ func (v *View) ListWarnings() []string {
 		}
 	}
 	var singleHosted []string
+	binds := v.indexBinds()
 	for service := range v.Snapshot.Services() {
 		if slices.Contains(service.Attributes, singleRegionAttribute) {
 			continue
 		}
-		instances := v.listInstances(ids.Service(service.Id))
+		instances := v.listInstances(binds[ids.Service(service.Id)])
 		routers := listAllRouters(instances)
 		hasRegion := slices.ContainsFunc(routers, func(router ids.Router) bool { return t.Routers[router].Region != "" })
 		if region := t.findCommonRegion(routers); region != "" {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/advice"
@@ -37,6 +38,7 @@ type Sources struct {
 // Registry holds one controller's metrics.
 type Registry struct {
 	registry     *prometheus.Registry
+	collector    collector
 	apiRequests  *prometheus.CounterVec
 	apiDurations *prometheus.HistogramVec
 }
@@ -44,7 +46,8 @@ type Registry struct {
 // New returns a registry that reads sources.
 func New(sources Sources) *Registry {
 	r := &Registry{
-		registry: prometheus.NewRegistry(),
+		registry:  prometheus.NewRegistry(),
+		collector: collector{sources, &expiringCounter{scans: rate.Sometimes{Interval: expiringScanInterval}}},
 		apiRequests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "holdfast_api_requests_total", Help: "HTTPS API requests by outcome.",
 		}, []string{"procedure", "code"}),
@@ -57,16 +60,25 @@ func New(sources Sources) *Registry {
 	for _, code := range []apierror.Code{0, apierror.NoQuorum, apierror.OutcomeUnknown} {
 		r.apiRequests.WithLabelValues("Apply", formatCode(code))
 	}
-	r.registry.MustRegister(r.apiRequests, r.apiDurations, collector{sources, &expiringCounter{scans: rate.Sometimes{Interval: expiringScanInterval}}},
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r.registry.MustRegister(r.apiRequests, r.apiDurations, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return r
 }
 
 // NewHandler serves /metrics.
 func (r *Registry) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(r.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.GathererFunc(r.gatherFamilies), promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	return mux
+}
+
+func (r *Registry) gatherFamilies() ([]*dto.MetricFamily, error) {
+	registered, err := r.registry.Gather()
+	e := emitter{}
+	for _, family := range registered {
+		e[strings.TrimPrefix(family.GetName(), namePrefix)] = family
+	}
+	r.collector.emitAll(e)
+	return e.listFamilies(), err
 }
 
 // ObserveRequest counts one API request.
@@ -83,47 +95,25 @@ func formatCode(code apierror.Code) string {
 	return code.Error()
 }
 
-// collector is unchecked: it describes each metric when it emits it.
+// collector reads the sources.
 type collector struct {
 	sources  Sources
 	expiring *expiringCounter
 }
 
-func (collector) Describe(chan<- *prometheus.Desc) {}
-
-func (c collector) Collect(output chan<- prometheus.Metric) {
-	e := emitter{output}
+func (c collector) emitAll(e emitter) {
 	e.emitCluster(c.sources.ReadStatus())
 	e.emitGateway(c.sources.Gateway.Stats())
 	view := c.sources.ReadView()
 	e.emitConfiguration(view.Snapshot)
 	e.emitRouters(view)
-	e.emitServices(view, c.sources.Gateway)
+	e.emitServices(view)
 	e.emitCertificates(view, c.sources.ReadCredentials(), c.expiring)
 	e.emit("build_info", "1, with the controller's release.", 1, prometheus.Labels{"version": version.Number})
 	stats := c.sources.Audit.Stats()
 	e.emit("audit_dropped_events_total", "Audit events that a subscriber or the audit file lost.", float64(stats.DropCount), nil)
 	e.emit("access_log_dropped_events_total", "Events that the access log lacks, because a disk or a queue was full.", float64(stats.LostCount), nil)
 	e.emit("access_log_bytes", "Size of the access log.", float64(stats.StoredSize), nil)
-}
-
-type emitter struct{ output chan<- prometheus.Metric }
-
-// emit sends a counter if name ends in _total, and otherwise a gauge.
-func (e emitter) emit(name, help string, value float64, labels prometheus.Labels) {
-	valueType := prometheus.GaugeValue
-	if strings.HasSuffix(name, "_total") {
-		valueType = prometheus.CounterValue
-	}
-	e.output <- prometheus.MustNewConstMetric(prometheus.NewDesc("holdfast_"+name, help, nil, labels), valueType, value)
-}
-
-func (e emitter) emitFlag(name, help string, flag bool, labels prometheus.Labels) {
-	value := 0.0
-	if flag {
-		value = 1
-	}
-	e.emit(name, help, value, labels)
 }
 
 func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
@@ -174,14 +164,14 @@ func (e emitter) emitGateway(stats routerapi.Stats) {
 			e.emit("requests_total", "Logins, lookups, dials and other requests by outcome.", float64(count),
 				prometheus.Labels{"operation": operation.Name, "code": formatCode(code)})
 		}
-		buckets, total := map[float64]uint64{}, uint64(0)
+		histogram, total := &dto.Histogram{SampleSum: new(operation.Sum.Seconds())}, uint64(0)
 		for index, count := range operation.Buckets {
 			if total += count; index < len(routerapi.LatencyBounds) {
-				buckets[routerapi.LatencyBounds[index].Seconds()] = total
+				histogram.Bucket = append(histogram.Bucket, &dto.Bucket{CumulativeCount: new(total), UpperBound: new(routerapi.LatencyBounds[index].Seconds())})
 			}
 		}
-		description := prometheus.NewDesc("holdfast_request_duration_seconds", "Time to answer a request.", nil, prometheus.Labels{"operation": operation.Name})
-		e.output <- prometheus.MustNewConstHistogram(description, total, operation.Sum.Seconds(), buckets)
+		histogram.SampleCount = &total
+		e.addMetric("request_duration_seconds", "Time to answer a request.", dto.MetricType_HISTOGRAM, prometheus.Labels{"operation": operation.Name}).Histogram = histogram
 	}
 }
 
@@ -201,7 +191,9 @@ func (e emitter) emitConfiguration(snapshot *store.Snapshot) {
 func (e emitter) emitRouters(view *diagnosis.View) {
 	topology := view.Topology()
 	var connectionCount uint32
-	for id, router := range topology.Routers {
+	for committed := range view.Snapshot.Routers() {
+		id := ids.Router(committed.Id)
+		router := topology.Routers[id]
 		if router.Health == apiv1.RouterHealth_ROUTER_HEALTH_NOT_ENROLLED {
 			continue
 		}
@@ -233,17 +225,11 @@ func (e emitter) emitRouters(view *diagnosis.View) {
 	e.emit("device_connections", "Connections of devices to routers that are online.", float64(connectionCount), nil)
 }
 
-func (e emitter) emitServices(view *diagnosis.View, network *routerapi.Gateway) {
-	onlineTerminators := map[ids.Service]int{}
-	for _, terminator := range network.ListTerminators() {
-		if view.IsOnline(terminator) {
-			onlineTerminators[terminator.Service]++
-		}
-	}
+func (e emitter) emitServices(view *diagnosis.View) {
+	summaries := view.SummarizeServices()
 	for service := range view.Snapshot.Services() {
-		e.emitFlag("service_reachable", "1 if a service has an online host that is not cut off from the transit routers.",
-			view.ReadServiceState(ids.Service(service.Id)) == apiv1.ServiceState_SERVICE_STATE_ONLINE, prometheus.Labels{"service": service.Name})
-		e.emit("service_terminators_online", "Online terminators of a service.", float64(onlineTerminators[ids.Service(service.Id)]),
-			prometheus.Labels{"service": service.Name})
+		summary, labels := summaries[ids.Service(service.Id)], prometheus.Labels{"service": service.Name}
+		e.emitFlag("service_reachable", "1 if a service has an online host that is not cut off from the transit routers.", summary.IsReachable, labels)
+		e.emit("service_terminators_online", "Online terminators of a service.", float64(summary.OnlineCount), labels)
 	}
 }

@@ -34,7 +34,7 @@ func (n *Network) ListHostTerminators(state *decision.State, id ids.Service, hos
 	defer n.mutex.Unlock()
 	for _, shared := range n.findListeners(id)[listenerOwner{host: host}] {
 		for _, announced := range shared.terminators {
-			statuses = announced.appendStatus(statuses, state)
+			statuses = announced.appendStatus(statuses, state, false)
 		}
 	}
 	return statuses

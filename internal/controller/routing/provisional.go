@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // provisionalServices is guarded by Network.mutex. Its zero value is empty.
@@ -24,6 +25,13 @@ func (p *provisionalServices) addService(id ids.Service) {
 	p.members[id] = struct{}{}
 }
 
+// isRecorded is true only if snapshot has a record of every terminator of the service that needs one.
+func (p *provisionalServices) isRecorded(snapshot *store.Snapshot, id ids.Service) bool {
+	const kind = apiv1.Kind_KIND_TERMINATOR_RECORD
+	_, isMember := p.members[id]
+	return !isMember && p.checked != nil && p.checked.Version(kind) == snapshot.Version(kind)
+}
+
 // ListProvisionalServices is ListTerminators for only the services that have a provisional terminator.
 // It costs nothing for a service whose terminators and records have not changed since the last call.
 func (n *Network) ListProvisionalServices(state *decision.State) (statuses []TerminatorStatus) {
@@ -38,7 +46,7 @@ func (n *Network) ListProvisionalServices(state *decision.State) (statuses []Ter
 	n.mutex.Unlock()
 	for _, id := range candidates {
 		n.mutex.Lock()
-		described := n.findService(id).describeTerminators(state)
+		described := n.appendTerminators(nil, n.findService(id), state)
 		if slices.ContainsFunc(described, func(status TerminatorStatus) bool { return status.Provisional }) {
 			statuses = append(statuses, described...)
 		} else {
@@ -49,14 +57,15 @@ func (n *Network) ListProvisionalServices(state *decision.State) (statuses []Ter
 	return statuses
 }
 
-// describeTerminators accepts nil, and requires Network.mutex.
-func (s *serviceState) describeTerminators(state *decision.State) (statuses []TerminatorStatus) {
-	if s == nil || isAddressable(state, s.id) {
-		return nil
+// appendTerminators accepts a nil service, and requires Network.mutex.
+func (n *Network) appendTerminators(statuses []TerminatorStatus, service *serviceState, state *decision.State) []TerminatorStatus {
+	if service == nil || isAddressable(state, service.id) {
+		return statuses
 	}
-	for shared := range s.listeners.all() {
+	mayLackRecord := !n.provisional.isRecorded(state.Snapshot, service.id)
+	for shared := range service.listeners.all() {
 		for _, announced := range shared.terminators {
-			statuses = announced.appendStatus(statuses, state)
+			statuses = announced.appendStatus(statuses, state, mayLackRecord)
 		}
 	}
 	return statuses

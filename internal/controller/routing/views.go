@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/score"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -160,18 +161,19 @@ func compareLinks(a, b LinkStatus) int {
 }
 
 // ListTerminators describes the terminators in no particular order. It omits those of a closed listener, and of an addressable service.
-func (n *Network) ListTerminators(state *decision.State) (statuses []TerminatorStatus) {
+func (n *Network) ListTerminators(state *decision.State) []TerminatorStatus {
+	statuses := make([]TerminatorStatus, 0, state.Snapshot.Count(apiv1.Kind_KIND_TERMINATOR_RECORD)+state.Snapshot.Count(apiv1.Kind_KIND_TERMINATOR))
 	for _, service := range n.services.Range {
 		// The mutex is held for one service at a time, so that tickets do not wait for the whole list.
 		n.mutex.Lock()
-		statuses = append(statuses, service.(*serviceState).describeTerminators(state)...)
+		statuses = n.appendTerminators(statuses, service.(*serviceState), state)
 		n.mutex.Unlock()
 	}
 	return statuses
 }
 
 // appendStatus omits a closed listener. It requires Network.mutex.
-func (t *terminator) appendStatus(statuses []TerminatorStatus, state *decision.State) []TerminatorStatus {
+func (t *terminator) appendStatus(statuses []TerminatorStatus, state *decision.State, mayLackRecord bool) []TerminatorStatus {
 	if t.isDraining {
 		return statuses
 	}
@@ -184,7 +186,7 @@ func (t *terminator) appendStatus(statuses []TerminatorStatus, state *decision.S
 		Instance:       t.instance,
 		Online:         t.router.view.Load().isAlive && !t.isOrphaned && !t.isUnhealthy,
 		Allowed:        state.Allows(&access),
-		Provisional:    claim.Host != 0 && !isAddressable(state, claim.Service) && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, t.router.id, t.instance),
+		Provisional:    claim.Host != 0 && mayLackRecord && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, t.router.id, t.instance),
 		TargetProtocol: t.targetProtocol,
 		Location:       t.location,
 	})
