@@ -84,10 +84,18 @@ func (c *Controller) logOutages(ctx context.Context) {
 			"logins_stop_in", convertToSeconds(status.Lease.GetLoginsStopInMs()),
 			"new_circuits_stop_in", convertToSeconds(status.Lease.GetDialsStopInMs()))
 		if checkCount%networkCheckCount == 0 {
-			summary, nextStep := c.api.ReadView().DescribeOutage()
-			network.observe(outage{summary, nextStep})
+			network.observe(c.describeNetworkOutage())
 		}
 	}
+}
+
+// describeNetworkOutage analyzes all links only if it finds no ingress that works.
+func (c *Controller) describeNetworkOutage() outage {
+	if c.gateway.Load().HasLinkedIngress() {
+		return outage{}
+	}
+	summary, nextStep := c.api.ReadView().DescribeOutage()
+	return outage{summary, nextStep}
 }
 
 func convertToSeconds(milliseconds int64) time.Duration {

@@ -2,6 +2,8 @@ package directory
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -114,5 +116,28 @@ func TestSelectionFindsTheFewUsableRouters(t *testing.T) {
 	}
 	if len(f.lists) != 0 || f.AddressDigest() != 0 {
 		t.Errorf("an empty index has list_count=%d and digest=%d", len(f.lists), f.AddressDigest())
+	}
+}
+
+func TestListIsASortedSet(t *testing.T) {
+	var actual list
+	random, expected := rand.New(rand.NewPCG(1, 0)), map[position]bool{}
+	for step := range 30_000 {
+		// The set grows to several chunks, and shrinks again.
+		if drawn := position(random.IntN(2000)); random.IntN(20_000) > step {
+			actual.add(drawn)
+			expected[drawn] = true
+		} else {
+			actual.remove(drawn)
+			delete(expected, drawn)
+		}
+		if step%100 != 0 {
+			continue
+		}
+		start := position(random.IntN(2000))
+		sorted := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(each position) bool { return each < start || each >= start+700 })
+		if window := slices.Collect(actual.ascend([2]position{start, start + 700})); !slices.Equal(window, sorted) || actual.length != len(expected) {
+			t.Fatalf("step=%d start=%d: window = %v, expected %v", step, start, window, sorted)
+		}
 	}
 }

@@ -7,7 +7,6 @@ package directory
 import (
 	"hash/fnv"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -110,8 +109,8 @@ type Index struct {
 	// mutex is a leaf.
 	mutex   sync.RWMutex
 	routers map[ids.Router]*Router
-	// Each of lists is sorted, and not empty.
-	lists         map[listKey][]position
+	// None of lists is empty.
+	lists         map[listKey]list
 	addressDigest atomic.Uint64
 }
 
@@ -124,7 +123,7 @@ func (x *Index) Put(router Router) {
 	defer x.mutex.Unlock()
 	id := ids.Router(router.Committed.Id)
 	if x.routers == nil {
-		x.routers, x.lists = map[ids.Router]*Router{}, map[listKey][]position{}
+		x.routers, x.lists = map[ids.Router]*Router{}, map[listKey]list{}
 	}
 	previous := x.routers[id]
 	if previous != nil && *previous == router {
@@ -134,9 +133,9 @@ func (x *Index) Put(router Router) {
 	x.routers[id] = &router
 	added := router.computePosition()
 	for _, key := range router.listKeys() {
-		if index, isFound := slices.BinarySearch(x.lists[key], added); !isFound {
-			x.lists[key] = slices.Insert(x.lists[key], index, added)
-		}
+		edited := x.lists[key]
+		edited.add(added)
+		x.lists[key] = edited
 	}
 }
 
@@ -155,10 +154,9 @@ func (x *Index) unlistRouter(router *Router) (addressHash uint64) {
 	}
 	removed := router.computePosition()
 	for _, key := range router.listKeys() {
-		if index, isFound := slices.BinarySearch(x.lists[key], removed); isFound {
-			x.lists[key] = slices.Delete(x.lists[key], index, index+1)
-		}
-		if len(x.lists[key]) == 0 {
+		edited := x.lists[key]
+		edited.remove(removed)
+		if x.lists[key] = edited; edited.length == 0 {
 			delete(x.lists, key)
 		}
 	}

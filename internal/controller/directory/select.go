@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -134,8 +135,8 @@ func (s *selection) collectCandidates() {
 	// A policy permits the routers of a site, or fallbacks anywhere, so its routers indicate no region.
 	region := s.findRegion(ingress)
 	lists := s.listPermitted()
-	for _, list := range lists {
-		s.addShortList(list, narrowPolicy)
+	for _, routers := range lists {
+		s.addShortList(routers, narrowPolicy)
 	}
 	if region != "" {
 		s.addWindow(s.index.lists[listKey{region: region}], onlineEdge, sameRegion, maxRegionalCount, sampleSize)
@@ -143,8 +144,8 @@ func (s *selection) collectCandidates() {
 	for rank := onlineEdge; rank <= unknownAddress; rank++ {
 		// Later classes are not needed once there are enough routers, except for the names of unknown ones.
 		if len(s.candidates) < sampleSize || rank == unknownAddress {
-			for _, list := range lists {
-				s.addWindow(list, rank, distant, sampleSize, len(list))
+			for _, routers := range lists {
+				s.addWindow(routers, rank, distant, sampleSize, routers.length)
 			}
 		}
 	}
@@ -171,22 +172,21 @@ func (s *selection) findRegion(ingress *Router) string {
 }
 
 // listPermitted returns lists that together hold every permitted router.
-func (s *selection) listPermitted() (lists [][]position) {
-	var named []position
+func (s *selection) listPermitted() (lists []list) {
+	var named list
 	for _, id := range s.Named {
 		if router := s.index.routers[id]; router != nil {
-			named = append(named, router.computePosition())
+			named.add(router.computePosition())
 		}
 	}
-	slices.Sort(named)
 	lists = append(lists, named)
-	findList := func(attribute string) []position { return s.index.lists[listKey{attribute: attribute}] }
+	findList := func(attribute string) list { return s.index.lists[listKey{attribute: attribute}] }
 	for _, selector := range s.Permitted {
 		for _, attribute := range selector.AnyOf {
 			lists = append(lists, findList(attribute))
 		}
 		if len(selector.AllOf) > 0 {
-			lists = append(lists, findList(slices.MinFunc(selector.AllOf, func(a, b string) int { return len(findList(a)) - len(findList(b)) })))
+			lists = append(lists, findList(slices.MinFunc(selector.AllOf, func(a, b string) int { return findList(a).length - findList(b).length })))
 		}
 		if selector.All {
 			lists = append(lists, s.index.lists[listKey{}])
@@ -206,23 +206,23 @@ func (s *selection) addSite(attributes []string, source netip.Addr, closest prox
 	}
 }
 
-func (s *selection) addShortList(list []position, evidence proximity) {
-	if len(list) <= maxSiteSize {
-		for _, listed := range list {
+func (s *selection) addShortList(routers list, evidence proximity) {
+	if routers.length <= maxSiteSize {
+		for listed := range routers.ascend([2]position{0, math.MaxUint64}) {
 			s.addRouter(listed.getRouterID(), evidence)
 		}
 	}
 }
 
-// addWindow visits up to maxVisitCount routers of one class of list, from an offset that depends on the identity, until count are permitted.
-func (s *selection) addWindow(list []position, rank class, evidence proximity, count, maxVisitCount int) {
-	start, _ := slices.BinarySearch(list, position(rank<<classShift))
-	end, _ := slices.BinarySearch(list, position((rank+1)<<classShift))
-	list = list[start:end]
-	offset, _ := slices.BinarySearch(list, newPosition(rank, ^uint32(s.Identity)))
-	for index := 0; index < min(len(list), maxVisitCount) && count > 0; index++ {
-		if s.addRouter(list[(offset+index)%len(list)].getRouterID(), evidence) != nil {
+// addWindow visits up to maxVisitCount of routers in one class, from an offset that depends on the identity, until count are permitted.
+func (s *selection) addWindow(routers list, rank class, evidence proximity, count, maxVisitCount int) {
+	start, offset, end := position(rank<<classShift), newPosition(rank, ^uint32(s.Identity)), position((rank+1)<<classShift)
+	for listed := range routers.ascend([2]position{offset, end}, [2]position{start, offset}) {
+		if s.addRouter(listed.getRouterID(), evidence) != nil {
 			count--
+		}
+		if maxVisitCount--; count == 0 || maxVisitCount == 0 {
+			return
 		}
 	}
 }

@@ -83,6 +83,8 @@ type Connection struct {
 	// permissionsIndex is the log index up to which the router has had, or unsentRemovals holds, the lostPermissions.
 	permissionsIndex uint64
 	feed             feedSubscriber
+	// isReaderBusy says that the reader handles a message, so input may be waiting.
+	isReaderBusy atomic.Bool
 	// addressDigest is the directory.Index.AddressDigest that the statuses carry.
 	addressDigest atomic.Uint64
 
@@ -149,39 +151,58 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 }
 
 // register replaces the router's earlier connection, which may have died silently.
-func (g *Gateway) register(conn *Connection, verified bool) error {
+func (g *Gateway) register(conn *Connection, isVerified bool) error {
+	router, err := g.lockIngress(conn.id, isVerified)
+	if err != nil {
+		return err
+	}
+	if router != nil {
+		conn.attachIngress(router)
+		router.mutex.Unlock()
+	}
+	// The shard's mutex publishes what attachIngress has set. Close may have listed the connections before this.
+	if g.findShard(conn.id).addConnection(conn); g.ctx.Err() != nil {
+		conn.wire.Close()
+	}
+	return nil
+}
+
+// lockIngress counts a connection as a task. If isVerified, it returns the router's ingress with its mutex held.
+func (g *Gateway) lockIngress(id ids.Router, isVerified bool) (*ingress, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if err := g.ctx.Err(); err != nil {
-		return err
+		return nil, err
 	}
-	g.findShard(conn.id).connections.Set(conn, conn)
-	g.tasks.Add(1)
-	if !verified {
-		return nil
+	if g.tasks.Add(1); !isVerified {
+		return nil, nil //nolint:nilnil // A witness has no ingress.
 	}
-	reporter, addressChanged := g.network.Connect(conn.id, conn.hello, conn.wire.LastReceived)
+	if !g.ingresses.Has(id) {
+		g.ingresses.Set(id, &ingress{id: id, table: circuit.NewTable(id, 0), duplicateLog: rate.Sometimes{Interval: routing.DuplicateRetention}})
+	}
+	router := g.ingresses.Get(id)
+	router.mutex.Lock()
+	return router, nil
+}
+
+// attachIngress requires router.mutex, and not that of the gateway, because thousands of connections may wait for the network's.
+func (c *Connection) attachIngress(router *ingress) {
+	g := c.gateway
+	reporter, addressChanged := g.network.Connect(c.id, c.hello, c.wire.LastReceived)
 	if reporter == nil {
-		return nil
+		return
 	}
 	if addressChanged {
-		g.staleConfigs.addMovedTransit(conn.id)
+		g.staleConfigs.addMovedTransit(c.id)
 	}
-	if !g.ingresses.Has(conn.id) {
-		g.ingresses.Set(conn.id, &ingress{id: conn.id, duplicateLog: rate.Sometimes{Interval: routing.DuplicateRetention}})
-	}
-	router := g.ingresses.Get(conn.id)
-	conn.ingress, conn.reporter = router, reporter
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	if previous := router.conn.Swap(conn); previous != nil {
+	c.ingress, c.reporter = router, reporter
+	if previous := router.conn.Swap(c); previous != nil {
 		previous.wire.Close()
 	}
-	if incarnation := ids.Incarnation(conn.hello.Incarnation); router.table == nil || router.table.Incarnation() != incarnation {
+	if incarnation := ids.Incarnation(c.hello.Incarnation); router.table.Incarnation() != incarnation {
 		g.auditLostCircuits(router)
-		router.table = circuit.NewTable(conn.id, incarnation)
+		router.table = circuit.NewTable(c.id, incarnation)
 	}
-	return nil
 }
 
 // Release follows the end of the connection.
@@ -189,9 +210,7 @@ func (c *Connection) Release() {
 	g := c.gateway
 	close(c.released)
 	defer g.tasks.Done()
-	g.mutex.Lock()
-	g.findShard(c.id).connections.Delete(c)
-	g.mutex.Unlock()
+	g.findShard(c.id).removeConnection(c)
 	if router := c.ingress; router != nil {
 		c.reporter.Disconnect()
 		router.mutex.Lock()

@@ -46,11 +46,9 @@ func (g *Gateway) findConnection(id ids.Router) *Connection {
 
 // ListWarnings names each router of which a duplicate was recently refused.
 func (g *Gateway) ListWarnings() (warnings []string) {
-	for _, router := range g.ListRouters() {
-		if router.DuplicateAddress != "" {
-			warnings = append(warnings, fmt.Sprintf("router %q has a duplicate: a second process with the same key and address %q is refused; enroll it as a router of its own",
-				g.options.Store.Current().Router(router.ID).GetName(), router.DuplicateAddress))
-		}
+	for _, router := range g.network.ListDuplicates() {
+		warnings = append(warnings, fmt.Sprintf("router %q has a duplicate: a second process with the same key and address %q is refused; enroll it as a router of its own",
+			g.options.Store.Current().Router(router.ID).GetName(), router.DuplicateAddress))
 	}
 	return warnings
 }

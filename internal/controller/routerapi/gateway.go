@@ -124,9 +124,10 @@ type Gateway struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
+	shards [statusShardCount]statusShard
+
 	// Lock order: mutex, then ingress.mutex, then the locks of routing.Network.
 	mutex     sync.Mutex
-	shards    [statusShardCount]statusShard
 	ingresses ordered.Map[ids.Router, *ingress]
 }
 
@@ -184,10 +185,8 @@ func (g *Gateway) Close() {
 }
 
 func (g *Gateway) listConnections() (connections []*Connection) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	for index := range g.shards {
-		connections = append(connections, g.shards[index].connections.Values()...)
+		connections = append(connections, g.shards[index].listConnections()...)
 	}
 	return connections
 }

@@ -91,7 +91,9 @@ func (g *Gateway) serveRouter(wire *transport.Conn, peer pki.Peer, hello *wirev1
 	for {
 		frame, err := wire.ReadFrame()
 		if err == nil && frame.Type == protocol.FrameMessage {
+			conn.isReaderBusy.Store(true)
 			err = conn.Receive(frame.Payload, wire.ReaderBatch())
+			conn.isReaderBusy.Store(false)
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package routerapi
 
 import (
+	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -24,10 +25,29 @@ const (
 
 // statusShard holds the connections whose statuses one goroutine sends.
 type statusShard struct {
-	// connections is guarded by Gateway.mutex.
+	// mutex is a leaf, so that no other work delays a Status. It guards connections.
+	mutex       sync.Mutex
 	connections ordered.Map[*Connection, *Connection]
 	// trigger holds a request for an early round.
 	trigger chan struct{}
+}
+
+func (s *statusShard) listConnections() []*Connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.connections.CloneValues()
+}
+
+func (s *statusShard) addConnection(conn *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections.Set(conn, conn)
+}
+
+func (s *statusShard) removeConnection(conn *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections.Delete(conn)
 }
 
 func (g *Gateway) findShard(id ids.Router) *statusShard {
@@ -46,9 +66,7 @@ func (g *Gateway) requestEarlyStatuses() {
 
 // listSlots derives their number from that of the enrolled routers. That seldom changes, so a router keeps its slot.
 func (g *Gateway) listSlots(shard *statusShard) [][]*Connection {
-	g.mutex.Lock()
-	connections := shard.connections.CloneValues()
-	g.mutex.Unlock()
+	connections := shard.listConnections()
 	enrolledCount := g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER)
 	shardSize := max(min(enrolledCount, shardRangeSize), enrolledCount/statusShardCount)
 	slots := make([][]*Connection, min(1+shardSize/minSlotSize, maxSlotCount))

@@ -37,8 +37,9 @@ func (g *Gateway) RunTick(now clock.Instant) {
 	g.tickedAt = now
 }
 
+// checkLiveness does not take its own backlog for silence, since each closed connection would add a new one to that.
 func (c *Connection) checkLiveness(previousTick clock.Instant) {
-	if c.silentTickCount++; c.wire.LastReceived() >= previousTick {
+	if c.silentTickCount++; c.wire.LastReceived() >= previousTick || c.isReaderBusy.Load() {
 		c.silentTickCount = 0
 	}
 	if c.silentTickCount >= maxSilentTickCount {

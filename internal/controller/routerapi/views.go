@@ -35,6 +35,11 @@ func (g *Gateway) ListTerminators() []routing.TerminatorStatus {
 	return g.network.ListTerminators(&state)
 }
 
+// HasLinkedIngress is true only if a router that devices may use has a working uplink. The search ends at the first.
+func (g *Gateway) HasLinkedIngress() bool {
+	return g.network.HasLinkedRouter(g.options.Store.Current().HasRouterPolicy)
+}
+
 // MayBeOnPath reports whether a circuit that identity dials can have router as its ingress, a transit router or its egress.
 func (g *Gateway) MayBeOnPath(identity ids.Identity, router ids.Router) bool {
 	snapshot := g.options.Store.Current()

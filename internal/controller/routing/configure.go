@@ -14,8 +14,8 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// configureChunkSize bounds the routers that UpdatePlan configures in one hold of Network.mutex.
-const configureChunkSize = 64
+// routerChunkSize bounds the routers that are configured or described in one hold of Network.mutex.
+const routerChunkSize = 64
 
 // UpdatePlan returns a plan that is at least as recent as snapshot. The network has adopted its routers.
 func (n *Network) UpdatePlan(snapshot *store.Snapshot) *Plan {
@@ -30,7 +30,7 @@ func (n *Network) UpdatePlan(snapshot *store.Snapshot) *Plan {
 		return previous
 	}
 	next := previous.Update(snapshot)
-	for chunk := range slices.Chunk(next.listTouchedRouters(previous), configureChunkSize) {
+	for chunk := range slices.Chunk(next.listTouchedRouters(previous), routerChunkSize) {
 		n.configureRouters(next, chunk)
 	}
 	n.plan.Store(next)

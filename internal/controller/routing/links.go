@@ -199,9 +199,10 @@ func (n *Network) refreshPeer(peer, changed *routerState) {
 		end++
 	}
 	if !slices.Equal(uplinks[start:end], replacement) {
-		uplinks = slices.Concat(uplinks[:start], replacement, uplinks[end:])
+		n.publishView(peer, true, slices.Concat(uplinks[:start], replacement, uplinks[end:]))
+	} else if !view.isAlive || view.isSuspect != peer.failure.isSuspect {
+		n.publishView(peer, true, uplinks)
 	}
-	n.publishView(peer, true, uplinks)
 }
 
 // searchUplink requires the uplinks of a transit router, which are sorted by ID.
@@ -284,12 +285,18 @@ func (n *Network) listTransitPeers(router *routerState) []*routerState {
 	return slices.DeleteFunc(n.listNeighbors(router), func(peer *routerState) bool { return !peer.isTransit })
 }
 
-func (n *Network) listUplinks(router *routerState) (uplinks []uplink) {
+func (n *Network) listAllUplinks(router *routerState) (uplinks []uplink) {
 	for _, peer := range n.listTransitPeers(router) {
 		if link, isUp := describeUplink(router, peer); isUp {
 			uplinks = append(uplinks, link)
 		}
 	}
+	return uplinks
+}
+
+// listUplinks returns routerView.uplinks.
+func (n *Network) listUplinks(router *routerState) []uplink {
+	uplinks := n.listAllUplinks(router)
 	if router.isTransit || len(uplinks) <= maxUplinkCount {
 		return uplinks
 	}

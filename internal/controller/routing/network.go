@@ -116,6 +116,8 @@ type Network struct {
 	// timedRouters holds the routers with a failure.linkLostAt or a failure.retainedUntil.
 	timedRouters  routerSet
 	linkReporters linkReporters
+	// duplicates holds at least the routers whose duplicateUntil has not passed.
+	duplicates routerSet
 	// graph is nil from a change of the core until the next readGraph. Its function builds the graph once.
 	graph atomic.Pointer[func() *graph]
 	// slowRouters holds the routers that are slow, or have a slow uplink. slowLinks is Status.slow_links as of the last CollectChanges.
@@ -230,6 +232,7 @@ func (r *Reporter) ReportLoad(heartbeat *wirev1.Heartbeat) {
 // ReportDuplicate records the refusal of a second process with the router's key, such as a cloned disk image.
 func (r *Reporter) ReportDuplicate(address string) {
 	r.update(func() {
+		r.network.duplicates.add(r.router)
 		r.router.duplicateAddress = address
 		r.router.duplicateUntil = r.network.readClock().Add(DuplicateRetention)
 	})

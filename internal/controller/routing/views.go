@@ -100,11 +100,13 @@ func (n *Network) ListRouters() []RouterStatus {
 	return statuses
 }
 
-// visitRouters holds the mutex for one router at a time, so that reports and tickets do not wait for a whole list.
+// visitRouters holds the mutex for a few routers at a time, so that reports and tickets do not wait for a whole list.
 func (n *Network) visitRouters(routers []*routerState, visit func(*routerState)) {
-	for _, router := range routers {
+	for chunk := range slices.Chunk(routers, routerChunkSize) {
 		n.mutex.Lock()
-		visit(router)
+		for _, router := range chunk {
+			visit(router)
+		}
 		n.mutex.Unlock()
 	}
 }
@@ -131,29 +133,71 @@ func (n *Network) ListLinks(plan *Plan) (links []LinkStatus) {
 		return nil
 	}
 	var unplanned []LinkStatus
-	n.visitRouters(slices.Collect(n.routers.Load().All()), func(router *routerState) {
-		first := len(links)
-		for _, peerID := range slices.Sorted(slices.Values(listPlannedPeers(router.id))) {
-			links = append(links, LinkStatus{From: router.id, To: ids.Router(peerID)})
+	var peerIDs []uint32
+	for router := range n.routers.Load().All() {
+		view, first := router.view.Load(), len(links)
+		peerIDs = append(peerIDs[:0], listPlannedPeers(view.id)...)
+		slices.Sort(peerIDs)
+		for _, peerID := range peerIDs {
+			links = append(links, LinkStatus{From: view.id, To: ids.Router(peerID)})
 		}
-		for _, peer := range n.listTransitPeers(router) {
-			if router.isTransit && peer.id < router.id {
+		for _, up := range n.listWorkingUplinks(router, view) {
+			if view.isTransit && up.transit < view.id {
 				continue
 			}
-			roundTripUs, isUp := evaluateLink(router, peer)
-			link := LinkStatus{From: router.id, To: peer.id, Up: isUp, RoundTrip: time.Duration(roundTripUs) * time.Microsecond}
-			if index, isPlanned := slices.BinarySearchFunc(links[first:], link, compareLinks); isPlanned {
+			link := LinkStatus{From: view.id, To: up.transit, Up: true, RoundTrip: time.Duration(up.roundTripUs) * time.Microsecond}
+			if index, isPlanned := slices.BinarySearch(peerIDs, uint32(up.transit)); isPlanned {
 				links[first+index] = link
-			} else if isUp {
+			} else {
 				link.From, link.To = min(link.From, link.To), max(link.From, link.To)
 				unplanned = append(unplanned, link)
 			}
 		}
-	})
+	}
 	if links = append(links, unplanned...); len(unplanned) > 0 {
 		slices.SortFunc(links, compareLinks)
 	}
 	return links
+}
+
+// listWorkingUplinks takes the mutex only if view may have omitted some.
+func (n *Network) listWorkingUplinks(router *routerState, view *routerView) []uplink {
+	switch {
+	case view.usesLastUplinks:
+		return nil
+	case view.isTransit || len(view.uplinks) < maxUplinkCount:
+		return view.uplinks
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.listAllUplinks(router)
+}
+
+// HasLinkedRouter reports whether the controller hears both ends of an uplink of a router that isSelected accepts.
+func (n *Network) HasLinkedRouter(isSelected func(ids.Router) bool) bool {
+	now := n.readClock()
+	for router := range n.routers.Load().All() {
+		view := router.view.Load()
+		isHeardLink := func(link uplink) bool { return n.IsHeard(link.transit) }
+		if view.isHeard(now) && slices.ContainsFunc(n.listWorkingUplinks(router, view), isHeardLink) && isSelected(view.id) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListDuplicates returns the ID and the DuplicateAddress of each router that has one, sorted by ID.
+func (n *Network) ListDuplicates() (statuses []RouterStatus) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := n.readClock()
+	n.duplicates = slices.DeleteFunc(n.duplicates, func(router *routerState) bool {
+		return now >= router.duplicateUntil || n.findRouter(router.id) != router
+	})
+	for _, router := range n.duplicates {
+		statuses = append(statuses, RouterStatus{ID: router.id, DuplicateAddress: router.duplicateAddress})
+	}
+	return statuses
 }
 
 func compareLinks(a, b LinkStatus) int {
