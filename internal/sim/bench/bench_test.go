@@ -66,8 +66,9 @@ func TestEachBenchmarkVerifiesAnswers(t *testing.T) {
 func TestEditBenchmarksVerifyAccess(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"policies --identities 600 --policies 10 --routers 2 --devices 4 --rate 10": `"revocations":{"attempted":2,"failed":0,`,
-		"denials --devices 4 --services 3":                                          `"deletions":{"attempted":3,"failed":0,`,
-		"services --services 5000 --watchers 2 --hosts 1":                           `"new_service":{"ingress_received_bytes":`,
+		"largest --size 0.001":                            `"addressable_listeners":1000,`,
+		"denials --devices 4 --services 3":                `"deletions":{"attempted":3,"failed":0,`,
+		"services --services 5000 --watchers 2 --hosts 1": `"new_service":{"ingress_received_bytes":`,
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			var output bytes.Buffer

@@ -202,7 +202,7 @@ func (f *fleet) buildDial(opened circuit, isForbidden bool, random *rand.Rand) (
 			return err
 		}
 		answer := reply.GetDial()
-		if !slices.Contains(answer.GetConfirmation().GetServiceIds(), uint32(p.Services[opened.service].ID)) {
+		if f.subscription == nil && !slices.Contains(answer.GetConfirmation().GetServiceIds(), uint32(p.Services[opened.service].ID)) {
 			return fmt.Errorf("confirmation=%v lacks service %s", answer.GetConfirmation(), dial.Service)
 		}
 		if err := f.verifyTicket(member.router, int(opened.service), answer.Ticket, answer.Routes); err != nil {

@@ -60,7 +60,12 @@ func buildPlan(scale float64, seed uint64) (*plan.Plan, error) {
 // startCluster starts the members that controllerCount asks for.
 func (b *benchmark) startCluster(ctx context.Context) (_ *cluster, err error) {
 	c := &cluster{}
-	if c.plan, err = buildPlan(b.scale, b.seed); err != nil {
+	if b.kind == kindLargest {
+		c.plan, err = buildLargestPlan(b.size, b.seed)
+	} else {
+		c.plan, err = buildPlan(b.scale, b.seed)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if b.kind != kindWrite {
@@ -166,6 +171,9 @@ func (b *benchmark) loadConfiguration(ctx context.Context) error {
 		if err := b.cluster.applyBatch(ctx, batch); err != nil {
 			return fmt.Errorf("apply services, policies and routers: %w", err)
 		}
+	}
+	if b.kind == kindLargest {
+		return b.loadLargestConfiguration(ctx)
 	}
 	return nil
 }

@@ -35,7 +35,9 @@ type options struct {
 	kind     string
 	cpuCount int
 	scale    float64
-	seed     uint64
+	// size applies to kindLargest.
+	size float64
+	seed uint64
 	// controllerCount is the number of members, or 0 for five under writes and otherwise one.
 	controllerCount int
 	// circuitCount is negative for the scaled reference value.
@@ -78,13 +80,13 @@ func NewCommand() *cobra.Command {
 	flags.Float64Var(&settings.missShare, "miss-share", defaultMissShare, "for dial: the fraction of circuits that miss the ticket cache; 1 is ticket_cache: off")
 	flags.BoolVar(&settings.https, "https", false, "for login: use one new HTTPS connection per login instead of routers")
 	flags.BoolVar(&settings.roofline, "roofline", true, "for dial and login: also measure the rate of the unavoidable work alone")
-	flags.StringVar(&settings.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file, and a heap profile to FILE.heap")
-	command.AddCommand(newServeCommand(), newServeRouterCommand(), newRooflineCommand(), newPoliciesCommand(), newDenialsCommand(), newServicesCommand())
+	settings.bindProfileFlag(command)
+	command.AddCommand(newServeCommand(), newServeRouterCommand(), newRooflineCommand(), newPoliciesCommand(), newDenialsCommand(), newServicesCommand(), newLargestCommand())
 	return command
 }
 
-// bindCommand makes command execute run, and adds the flags that apply to any server.
-func (o *options) bindCommand(command *cobra.Command, run func(*benchmark, context.Context) error) {
+// bindRun makes command execute run.
+func (o *options) bindRun(command *cobra.Command, run func(*benchmark, context.Context) error) {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		result, err := runBenchmark(command, o, run)
 		if err != nil {
@@ -92,6 +94,11 @@ func (o *options) bindCommand(command *cobra.Command, run func(*benchmark, conte
 		}
 		return writeResult(command.OutOrStdout(), o.format, result)
 	}
+}
+
+// bindCommand is bindRun with the flags that apply to any server.
+func (o *options) bindCommand(command *cobra.Command, run func(*benchmark, context.Context) error) {
+	o.bindRun(command, run)
 	o.survivorCount = 1
 	o.bindCommonFlags(command, "processors for the controller; for write, all five members share them")
 	flags := command.Flags()
@@ -100,6 +107,10 @@ func (o *options) bindCommand(command *cobra.Command, run func(*benchmark, conte
 	flags.Float64Var(&o.rate, "rate", 0, "measure this rate per second instead of searching for the highest")
 	flags.BoolVar(&o.overload, "overload", false, "afterwards offer a multiple of the rate, and measure goodput and recovery")
 	flags.Float64Var(&o.overloadFactor, "factor", 3, "the multiple that --overload offers")
+}
+
+func (o *options) bindProfileFlag(command *cobra.Command) {
+	command.Flags().StringVar(&o.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file, and a heap profile to FILE.heap")
 }
 
 func (o *options) bindCommonFlags(command *cobra.Command, cpuUsage string) {
@@ -176,6 +187,7 @@ type result struct {
 	BulkFinalObjectsPerSecond float64         `json:"bulk_final_objects_per_second"`
 	TakeoverCircuitsPerSecond float64         `json:"takeover_circuits_per_second,omitempty"`
 	Overload                  *overloadResult `json:"overload,omitempty"`
+	Largest                   *largestResult  `json:"largest,omitempty"`
 }
 
 // writeResult prints YAML for the table format too, which is one figure per line.

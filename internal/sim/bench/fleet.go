@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
@@ -34,7 +35,9 @@ type fleet struct {
 	services []hostedService
 	// configurationIndex is the log index after set-up.
 	configurationIndex uint64
-	wrongAnswer        atomic.Pointer[error]
+	// subscription is Hello.feed. Without one, the routers are served as those of v0.4.1.
+	subscription *wirev1.FeedSubscription
+	wrongAnswer  atomic.Pointer[error]
 	// keySetHash is that of the first login. A device that has logged in before sends it.
 	keySetHash []byte
 
@@ -62,6 +65,9 @@ func (b *benchmark) newFleet(ctx context.Context) (*fleet, error) {
 		cluster: c, routers: make([]*router, len(p.Routers)), views: make([]atomic.Pointer[wirev1.LookupReply], len(p.Teams)),
 		services: make([]hostedService, len(p.Services)), configurationIndex: c.admin.Index(),
 		routersByID: make([]*router, p.Nodes[p.Routers[len(p.Routers)-1]].ObjectID+1),
+	}
+	if b.kind == kindLargest {
+		f.subscription = &wirev1.FeedSubscription{FormatVersion: feed.FormatVersion, Index: f.configurationIndex}
 	}
 	controllerKey := c.Controllers[0].ExchangeKey().PublicKey().Bytes()
 	err := process.RunParallel(ctx, len(p.Routers), runtime.GOMAXPROCS(0), func(_ context.Context, index int) (err error) {

@@ -59,7 +59,8 @@ func (r *router) connect(ctx context.Context, address string) error {
 		return err
 	}
 	r.conn, r.pending = transport.NewConn(secured, connectionLimits), map[uint64]replyHandler{}
-	r.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: r.incarnation(), Address: r.node.Name + ".invalid:1"}}})
+	hello := &wirev1.Hello{Incarnation: r.incarnation(), Address: r.node.Name + ".invalid:1", Feed: r.fleet.subscription}
+	r.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: hello}})
 	r.random = rand.New(rand.NewPCG(r.incarnation(), 0))
 	r.windowOpened = make(chan struct{}, 1)
 	ended := make(chan struct{})

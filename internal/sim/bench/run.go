@@ -106,6 +106,8 @@ func (b *benchmark) measureControlProtocol(ctx context.Context) error {
 	}
 	offered := load{initialRate: initialRates[b.kind], statusGap: &routers.maxStatusGap, background: b.listBackground(ctx, routers)}
 	switch b.kind {
+	case kindLargest:
+		return b.measureLargest(ctx, routers, offered)
 	case kindDial:
 		offered.measured = routers.newCircuitStream(b.missShare)
 	case kindLogin:
@@ -195,6 +197,9 @@ func (b *benchmark) measureController(ctx context.Context, offered load) error {
 	if logins := reported.background[kindLogin]; logins != nil {
 		r.BackgroundLoginsPerSecond = math.Round(float64(logins.latencies.total()) / reported.duration.Seconds())
 		r.BackgroundLoginP99Ms = logins.latencies.findPercentile(0.99, logins.countAttempted())
+	}
+	if dials := reported.background[nameHostDials]; dials != nil {
+		r.Largest.HostDialP99Ms = dials.latencies.findPercentile(0.99, dials.countAttempted())
 	}
 	if b.overload {
 		r.Overload, err = b.measureOverload(ctx, offered, r.RatePerSecond)
