@@ -143,3 +143,32 @@ func TestImportValidatesFirstAndResumes(t *testing.T) {
 		t.Errorf("attributes = %v, expected scanner and site-39", attributes)
 	}
 }
+
+// The identities take several pages, and together exceed the size of one request.
+func TestExportOfLargeClusterIsApplicable(t *testing.T) {
+	t.Parallel()
+	const identityCount, batchLength = 12_000, 3000
+	c := startDevCluster(t)
+	var attributes []string
+	for index := range 50 {
+		attributes = append(attributes, fmt.Sprintf("a%0119d", index))
+	}
+	for first := 0; first < identityCount; first += batchLength {
+		var manifest strings.Builder
+		for index := range batchLength {
+			fmt.Fprintf(&manifest, "---\nkind: Identity\nname: bulk-%05d\nattributes: [%s]\n", first+index, strings.Join(attributes, ", "))
+		}
+		c.applyManifest(manifest.String()).requireExit(0)
+	}
+	exported := runHoldfast(t, "export", "--linearizable", "--identity", c.AdminIdentity).requireExit(0).Stdout
+	if count := strings.Count(exported, "name: bulk-"); count != identityCount {
+		t.Fatalf("the export has identity_count=%d, expected %d", count, identityCount)
+	}
+	path := c.writeFile("*.yaml", strings.Replace(exported, "name: bulk-11999", "name: renamed", 1))
+	c.runAsAdmin("apply", "-f", path, "--prune").requireExit(0).requireOutput(`"created_count": 1,`, `"updated_count": 0,`, `"deleted_count": 1,`)
+	c.runAsAdmin("get", "identity", "bulk-11999", "--linearizable").requireExit(exitFailure)
+	table := runHoldfast(t, "get", "identities", "--limit", "10500", "--identity", c.AdminIdentity).requireExit(0).Stdout
+	if lineCount := strings.Count(table, "\n"); lineCount != 10502 || !strings.Contains(table, "(truncated by --limit") {
+		t.Errorf("line_count=%d, expected a header, 10500 rows and a note of truncation", lineCount)
+	}
+}

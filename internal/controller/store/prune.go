@@ -32,7 +32,7 @@ func (s PruneScope) Covers(object *apiv1.Object) bool {
 	case *apiv1.Policy:
 		return s.routerPolicies || body.Action != apiv1.Action_ACTION_USE_ROUTER
 	case *apiv1.Router:
-		return s.routers
+		return s.routers && !body.SelfEnrolled
 	}
 	return true
 }
