@@ -1511,11 +1511,13 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"identities\x12\x1d\n" +
 	"\n" +
 	"decided_ms\x18\a \x01(\x03R\tdecidedMs\x120\n" +
-	"\x13unblocked_namesakes\x18\x8c\x01 \x03(\tR\x12unblockedNamesakes2\xb2\x04\n" +
+	"\x13unblocked_namesakes\x18\x8c\x01 \x03(\tR\x12unblockedNamesakes2\xf7\x04\n" +
 	"\rConfigService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12Y\n" +
 	"\x0eResolveRequest\x12\".holdfast.v1.ResolveRequestRequest\x1a#.holdfast.v1.ResolveRequestResponse\x12;\n" +
-	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12_\n" +
+	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12C\n" +
+	"\n" +
+	"StreamList\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse0\x01\x12_\n" +
 	"\x10CreateEnrollment\x12$.holdfast.v1.CreateEnrollmentRequest\x1a%.holdfast.v1.CreateEnrollmentResponse\x12D\n" +
 	"\aExplain\x12\x1b.holdfast.v1.ExplainRequest\x1a\x1c.holdfast.v1.ExplainResponse\x12>\n" +
 	"\x05Block\x12\x19.holdfast.v1.BlockRequest\x1a\x1a.holdfast.v1.BlockResponse\x12b\n" +
@@ -1579,19 +1581,21 @@ var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	0,  // 12: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
 	2,  // 13: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
 	4,  // 14: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
-	6,  // 15: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
-	9,  // 16: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
-	12, // 17: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
-	13, // 18: holdfast.v1.ConfigService.ListPendingBlocks:input_type -> holdfast.v1.ListPendingBlocksRequest
-	1,  // 19: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 20: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
-	5,  // 21: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
-	7,  // 22: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
-	10, // 23: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
-	15, // 24: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
-	14, // 25: holdfast.v1.ConfigService.ListPendingBlocks:output_type -> holdfast.v1.ListPendingBlocksResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
+	4,  // 15: holdfast.v1.ConfigService.StreamList:input_type -> holdfast.v1.ListRequest
+	6,  // 16: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
+	9,  // 17: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
+	12, // 18: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
+	13, // 19: holdfast.v1.ConfigService.ListPendingBlocks:input_type -> holdfast.v1.ListPendingBlocksRequest
+	1,  // 20: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 21: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
+	5,  // 22: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
+	5,  // 23: holdfast.v1.ConfigService.StreamList:output_type -> holdfast.v1.ListResponse
+	7,  // 24: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
+	10, // 25: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
+	15, // 26: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
+	14, // 27: holdfast.v1.ConfigService.ListPendingBlocks:output_type -> holdfast.v1.ListPendingBlocksResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
