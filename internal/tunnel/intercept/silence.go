@@ -29,11 +29,13 @@ func (m *silenceMeter) hasTimedOut(now time.Time, stats *tcp.Stats) bool {
 	return now.Sub(m.heardAt) >= relay.PeerTimeout && timeoutCount-m.timeoutCount >= uint64(relay.KeepAlive.Count)
 }
 
-// GetOutputState counts output as pending until its FIN is acknowledged, because the stack does not report its send queue.
+// GetOutputState counts output as pending from CloseWrite until its FIN is acknowledged.
 func (c *streamConn) GetOutputState() relay.OutputState {
 	hasReceivedFin := c.hasReceivedFin()
 	switch state := tcp.EndpointState(c.endpoint.State()); {
 	case state == tcp.StateFinWait2 || state == tcp.StateTimeWait || c.hasEnded():
+		return relay.OutputIdle
+	case c.window.isSendQueueEmpty(c.endpoint) && !c.isWriteClosed.Load():
 		return relay.OutputIdle
 	case c.silence.hasTimedOut(time.Now(), c.endpoint.Stats().(*tcp.Stats)):
 		if !hasReceivedFin {

@@ -145,8 +145,9 @@ type streamConn struct {
 	endpoint tcpip.Endpoint
 	window   *window
 	events   waiter.Queue
-	isClosed atomic.Bool
-	silence  silenceMeter
+	// isWriteClosed is set before CloseWrite or a close takes effect.
+	isClosed, isWriteClosed atomic.Bool
+	silence                 silenceMeter
 	// hadFin is set once hasReceivedFin has returned true.
 	hadFin atomic.Bool
 	// isAbandoned is set once the client has stopped acknowledging after its FIN. Its data is still read.
@@ -200,6 +201,7 @@ func (c *streamConn) Write(data []byte) (byteCount int, err error) {
 // CloseWrite sends FIN after the queued data.
 func (c *streamConn) CloseWrite() error {
 	c.hasReceivedFin()
+	c.isWriteClosed.Store(true)
 	return c.TCPConn.CloseWrite()
 }
 
@@ -233,7 +235,7 @@ func (c *streamConn) Close() error { return c.close(c.isAbandoned.Load()) }
 func (c *streamConn) Abort() error { return c.close(true) }
 
 func (c *streamConn) close(shouldReset bool) error {
-	if !c.isClosed.Swap(true) {
+	if c.isWriteClosed.Store(true); !c.isClosed.Swap(true) {
 		if shouldReset {
 			c.endpoint.Abort()
 		}

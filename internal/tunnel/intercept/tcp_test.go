@@ -281,6 +281,24 @@ func TestUploadWithFinOutlivesItsSender(t *testing.T) {
 	}
 }
 
+// The relay checks a connection every few seconds for as long as it has pending output.
+func TestOnlyUnacknowledgedOutputIsPending(t *testing.T) {
+	for name, send := range map[string]func(conn *streamConn){
+		"data": func(conn *streamConn) { mustSucceed(conn.Write([]byte{1})) },
+		"FIN":  func(conn *streamConn) { mustSucceed(0, conn.CloseWrite()) },
+	} {
+		conn, _ := openUpload(t, false)
+		defer conn.Close()
+		bufferSize, before := conn.window.options.GetSendBufferSize(), conn.GetOutputState()
+		if send(conn); before != relay.OutputIdle || conn.GetOutputState() != relay.OutputPending {
+			t.Errorf("%s: state=%d before it and %d after, expected idle and pending", name, before, conn.GetOutputState())
+		}
+		if actual := conn.window.options.GetSendBufferSize(); actual != bufferSize {
+			t.Errorf("send_buffer_size=%d, expected %d", actual, bufferSize)
+		}
+	}
+}
+
 func TestResetBehindUnreadDataAbortsBlockedPipe(t *testing.T) {
 	t.Parallel()
 	conn, reset := openUpload(t, false)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/waiter"
 )
 
 // A stalled connection fills its window, which cannot be taken back. So a new connection's window in either
@@ -62,6 +63,17 @@ func (w *window) addProgress(byteCount int) {
 		return
 	}
 	w.resize(w.size + growth)
+}
+
+// isSendQueueEmpty also reports true once endpoint is closed for writing. The stack tells
+// only whether its send buffer has room, so this asks while the buffer has a size of one byte.
+func (w *window) isSendQueueEmpty(endpoint tcpip.Endpoint) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	// The second call wakes a writer that has found no room meanwhile.
+	defer w.options.SetSendBufferSize(w.options.GetSendBufferSize(), true)
+	w.options.SetSendBufferSize(1, false)
+	return endpoint.Readiness(waiter.WritableEvents)&waiter.WritableEvents != 0
 }
 
 // close must follow the last addProgress.
