@@ -48,7 +48,7 @@ func (dial DialFunc) dialWithTimeout(ctx context.Context, network string, route 
 // acts as this machine's identity, and which neither routers nor the host can know.
 func (dial DialFunc) DialFor(ctx context.Context, client netip.AddrPort, network string, route address.Route, logger *slog.Logger) (net.Conn, error) {
 	conn, err := dial.dialWithTimeout(ctx, network, route)
-	if err == nil && !isLocalAddress(client.Addr()) {
+	if err == nil && !IsLocalAddress(client.Addr()) {
 		if route.Identity != "" {
 			logger = logger.With("host", route.Identity)
 		}
@@ -75,7 +75,8 @@ func FixLocalAddresses(addresses ...netip.Addr) {
 	}
 }
 
-func isLocalAddress(ip netip.Addr) bool {
+// IsLocalAddress reports whether ip is an address of this machine.
+func IsLocalAddress(ip netip.Addr) bool {
 	if ip.IsLoopback() {
 		return true
 	}

@@ -31,6 +31,8 @@ const (
 	maxHandshakes = 1024
 	// handshakeTimeout allows for three lost SYN-ACKs.
 	handshakeTimeout = 10 * time.Second
+	// localKeepAliveIdle is how long Linux keeps a closed socket that awaits its peer's FIN. A keepalive then draws a reset.
+	localKeepAliveIdle = time.Minute
 )
 
 type routedStream struct {
@@ -81,7 +83,7 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 	}
 	incoming.window = s.windows.open(endpoint.SocketOptions(), s.connections.Len())
 	endpoint.SocketOptions().SetKeepAlive(true)
-	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(relay.KeepAlive.Idle)))
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(selectKeepAliveIdle(source.Addr()))))
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(relay.KeepAlive.Interval)))
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, relay.KeepAlive.Count)
 	incoming.endpoint = endpoint
@@ -90,6 +92,14 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 		incoming.window.close()
 		finish()
 	})
+}
+
+// selectKeepAliveIdle spares a program of this machine most keepalives. It cannot vanish, because the kernel closes its sockets.
+func selectKeepAliveIdle(client netip.Addr) time.Duration {
+	if tunnel.IsLocalAddress(client) {
+		return localKeepAliveIdle
+	}
+	return relay.KeepAlive.Idle
 }
 
 // completeHandshake fails when ctx ends, after handshakeTimeout, or when a newer handshake displaces this one.
