@@ -9,20 +9,32 @@ import (
 )
 
 const (
+	// smallBufferSize is for a stream's sparse messages, and bulkBufferSize for its bulk data.
+	smallBufferSize = 8 << 10
+	bulkBufferSize  = 256 << 10
 	// bufferSize holds the largest UDP payload.
 	bufferSize = 64 << 10
-	// A stream holds its buffer while its receiver is slow. Once maxLargeBuffers are in use
-	// (32 MiB), streams get smallBufferSize instead.
-	maxLargeBuffers = 512
-	smallBufferSize = 8 << 10
+	// A stream holds its buffer while its receiver is slow. So bulk data gets bulkBufferSize only while the
+	// buffers in use take less than bulkBufferBudget, then bufferSize up to bufferBudget, and then smallBufferSize.
+	bulkBufferBudget = 4 << 20
+	bufferBudget     = 32 << 20
 )
 
 var (
-	largeBufferPool = sync.Pool{New: func() any { return new(make([]byte, bufferSize)) }}
-	smallBufferPool = sync.Pool{New: func() any { return new(make([]byte, smallBufferSize)) }}
-	// largeBufferCount counts the buffers of largeBufferPool that are in use.
-	largeBufferCount atomic.Int64
+	smallBufferPool, bufferPool, bulkBufferPool sync.Pool
+	// usedBufferSize sums the buffers in use that are not small.
+	usedBufferSize atomic.Int64
 )
+
+func selectBufferPool(size int) *sync.Pool {
+	switch size {
+	case smallBufferSize:
+		return &smallBufferPool
+	case bulkBufferSize:
+		return &bulkBufferPool
+	}
+	return &bufferPool
+}
 
 // These calls return syscall.EAGAIN where Read and Write would block. batch takes the frames that they send, or is nil.
 type (
@@ -46,6 +58,8 @@ func TryWrite(batch *transport.Batch, conn net.Conn, data []byte) (int, error) {
 type readBuffer struct {
 	// isStream allows a buffer that is too small for a datagram.
 	isStream bool
+	// isBulk says that the last data has filled a small buffer.
+	isBulk bool
 	// isNonBlocking makes read return syscall.EAGAIN in place of waiting.
 	isNonBlocking bool
 	// data is nil while no pooled buffer is held.
@@ -55,6 +69,16 @@ type readBuffer struct {
 // read returns data that is valid until the next call.
 func (b *readBuffer) read(batch *transport.Batch, conn net.Conn) ([]byte, error) {
 	b.release()
+	data, err := b.readConn(batch, conn)
+	if len(data) > 0 {
+		b.isBulk = len(data) >= smallBufferSize
+	} else {
+		b.release()
+	}
+	return data, err
+}
+
+func (b *readBuffer) readConn(batch *transport.Batch, conn net.Conn) ([]byte, error) {
 	if data, isSocket, err := b.readSocket(conn); isSocket {
 		return data, err
 	}
@@ -67,26 +91,39 @@ func (b *readBuffer) read(batch *transport.Batch, conn net.Conn) ([]byte, error)
 	return buffer[:byteCount], err
 }
 
+func (b *readBuffer) selectSize() int {
+	switch used := usedBufferSize.Load(); {
+	case !b.isStream:
+		return bufferSize
+	case !b.isBulk || used >= bufferBudget:
+		return smallBufferSize
+	case used >= bulkBufferBudget:
+		return bufferSize
+	}
+	return bulkBufferSize
+}
+
 func (b *readBuffer) acquire() []byte {
-	switch {
-	case b.data != nil:
-	case b.isStream && largeBufferCount.Load() >= maxLargeBuffers:
-		b.data = smallBufferPool.Get().(*[]byte)
-	default:
-		largeBufferCount.Add(1)
-		b.data = largeBufferPool.Get().(*[]byte)
+	if b.data == nil {
+		size := b.selectSize()
+		if b.data, _ = selectBufferPool(size).Get().(*[]byte); b.data == nil {
+			b.data = new(make([]byte, size))
+		}
+		if size > smallBufferSize {
+			usedBufferSize.Add(int64(size))
+		}
 	}
 	return *b.data
 }
 
 func (b *readBuffer) release() {
-	switch {
-	case b.data == nil:
-	case len(*b.data) == smallBufferSize:
-		smallBufferPool.Put(b.data)
-	default:
-		largeBufferCount.Add(-1)
-		largeBufferPool.Put(b.data)
+	if b.data == nil {
+		return
 	}
+	size := len(*b.data)
+	if size > smallBufferSize {
+		usedBufferSize.Add(-int64(size))
+	}
+	selectBufferPool(size).Put(b.data)
 	b.data = nil
 }

@@ -158,12 +158,13 @@ func TestPipeResetsServerWhenClientDiesWithBothDirectionsFull(t *testing.T) {
 
 func TestBlockedStreamsShareLimitedLargeBuffers(t *testing.T) {
 	totalSize := 0
-	for range 4 * maxLargeBuffers {
-		buffer := &readBuffer{isStream: true}
+	const streamCount = 2048
+	for range streamCount {
+		buffer := &readBuffer{isStream: true, isBulk: true}
 		totalSize += len(buffer.acquire())
 		defer buffer.release()
 	}
-	if limit := maxLargeBuffers * (bufferSize + 4*smallBufferSize); totalSize > limit {
+	if limit := bufferBudget + streamCount*smallBufferSize; totalSize > limit {
 		t.Errorf("streams hold %d bytes, expected at most %d", totalSize, limit)
 	}
 	var datagrams readBuffer

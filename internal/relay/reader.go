@@ -117,7 +117,7 @@ func (r *reader) readBatch(batch *transport.Batch) (pending *readResult, isIdle 
 		r.state.Store(readerBusy)
 		data, err := r.buffer.read(batch, r.conn)
 		if errors.Is(err, syscall.EAGAIN) {
-			if r.buffer.release(); r.state.CompareAndSwap(readerBusy, readerIdle) {
+			if r.state.CompareAndSwap(readerBusy, readerIdle) {
 				return nil, true
 			}
 			continue

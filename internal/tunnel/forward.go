@@ -67,7 +67,7 @@ func serveConnections(ctx context.Context, listener net.Listener, limit int, log
 		case err == nil:
 			client := getClientAddress(conn).Addr()
 			own := connections.Start(ctx, client)
-			shared := processConnections.Start(own.Context, client)
+			shared := processConnections.join(*own)
 			touch := func() {
 				own.Touch()
 				shared.Touch()

@@ -42,8 +42,14 @@ func NewTaskTable(limit int) *TaskTable {
 
 // Start never refuses. The caller must call Finish once.
 func (t *TaskTable) Start(ctx context.Context, client netip.Addr) *Task {
-	started := &Task{table: t, client: client}
-	started.Context, started.cancel = context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	return t.join(Task{Context: ctx, cancel: cancel, client: client})
+}
+
+// join is Start for the work of another table's task, whose context it shares.
+func (t *TaskTable) join(other Task) *Task {
+	started, client := &other, other.client
+	started.table = t
 	t.mutex.Lock()
 	t.runningCount++
 	evicted, didEvict := t.pending.Add(client, started, started)
