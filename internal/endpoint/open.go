@@ -50,6 +50,9 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 		// The second copy of the first open brings nothing new, so it is not decrypted.
 		if isSecondCopy := envelope.Counter == 1 && host.IsNewest(2); !isSecondCopy {
 			l.deliverSegment(now, flags, header, host, &envelope)
+		} else if header.Path.Len() == 1 && l.findStream(header) == host {
+			// The other route crosses this router too, and so costs more and survives no failure of it.
+			host.BreakOpenTie(now, host.association.learnRoutes(now, header, false))
 		}
 		return
 	}
