@@ -9,32 +9,20 @@ import (
 )
 
 const (
-	// smallBufferSize is for a stream's sparse messages, and bulkBufferSize for its bulk data.
-	smallBufferSize = 8 << 10
-	bulkBufferSize  = 256 << 10
 	// bufferSize holds the largest UDP payload.
 	bufferSize = 64 << 10
-	// A stream holds its buffer while its receiver is slow. So bulk data gets bulkBufferSize only while the
-	// buffers in use take less than bulkBufferBudget, then bufferSize up to bufferBudget, and then smallBufferSize.
-	bulkBufferBudget = 4 << 20
-	bufferBudget     = 32 << 20
+	// A stream gets smallBufferSize for sparse messages. It holds its buffer while its
+	// receiver is slow, so bulk data gets that size too once maxLargeBuffers are in use (32 MiB).
+	maxLargeBuffers = 512
+	smallBufferSize = 8 << 10
 )
 
 var (
-	smallBufferPool, bufferPool, bulkBufferPool sync.Pool
-	// usedBufferSize sums the buffers in use that are not small.
-	usedBufferSize atomic.Int64
+	largeBufferPool = sync.Pool{New: func() any { return new(make([]byte, bufferSize)) }}
+	smallBufferPool = sync.Pool{New: func() any { return new(make([]byte, smallBufferSize)) }}
+	// largeBufferCount counts the buffers of largeBufferPool that are in use.
+	largeBufferCount atomic.Int64
 )
-
-func selectBufferPool(size int) *sync.Pool {
-	switch size {
-	case smallBufferSize:
-		return &smallBufferPool
-	case bulkBufferSize:
-		return &bulkBufferPool
-	}
-	return &bufferPool
-}
 
 // These calls return syscall.EAGAIN where Read and Write would block. batch takes the frames that they send, or is nil.
 type (
@@ -91,39 +79,26 @@ func (b *readBuffer) readConn(batch *transport.Batch, conn net.Conn) ([]byte, er
 	return buffer[:byteCount], err
 }
 
-func (b *readBuffer) selectSize() int {
-	switch used := usedBufferSize.Load(); {
-	case !b.isStream:
-		return bufferSize
-	case !b.isBulk || used >= bufferBudget:
-		return smallBufferSize
-	case used >= bulkBufferBudget:
-		return bufferSize
-	}
-	return bulkBufferSize
-}
-
 func (b *readBuffer) acquire() []byte {
-	if b.data == nil {
-		size := b.selectSize()
-		if b.data, _ = selectBufferPool(size).Get().(*[]byte); b.data == nil {
-			b.data = new(make([]byte, size))
-		}
-		if size > smallBufferSize {
-			usedBufferSize.Add(int64(size))
-		}
+	switch {
+	case b.data != nil:
+	case !b.isStream, b.isBulk && largeBufferCount.Load() < maxLargeBuffers:
+		largeBufferCount.Add(1)
+		b.data = largeBufferPool.Get().(*[]byte)
+	default:
+		b.data = smallBufferPool.Get().(*[]byte)
 	}
 	return *b.data
 }
 
 func (b *readBuffer) release() {
-	if b.data == nil {
-		return
+	switch {
+	case b.data == nil:
+	case len(*b.data) == smallBufferSize:
+		smallBufferPool.Put(b.data)
+	default:
+		largeBufferCount.Add(-1)
+		largeBufferPool.Put(b.data)
 	}
-	size := len(*b.data)
-	if size > smallBufferSize {
-		usedBufferSize.Add(-int64(size))
-	}
-	selectBufferPool(size).Put(b.data)
 	b.data = nil
 }

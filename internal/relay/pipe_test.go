@@ -158,13 +158,12 @@ func TestPipeResetsServerWhenClientDiesWithBothDirectionsFull(t *testing.T) {
 
 func TestBlockedStreamsShareLimitedLargeBuffers(t *testing.T) {
 	totalSize := 0
-	const streamCount = 2048
-	for range streamCount {
+	for range 4 * maxLargeBuffers {
 		buffer := &readBuffer{isStream: true, isBulk: true}
 		totalSize += len(buffer.acquire())
 		defer buffer.release()
 	}
-	if limit := bufferBudget + streamCount*smallBufferSize; totalSize > limit {
+	if limit := maxLargeBuffers * (bufferSize + 4*smallBufferSize); totalSize > limit {
 		t.Errorf("streams hold %d bytes, expected at most %d", totalSize, limit)
 	}
 	var datagrams readBuffer

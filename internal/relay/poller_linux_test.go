@@ -12,11 +12,11 @@ import (
 	"time"
 )
 
-// measureUsage returns the process's goroutines, bytes in buffers and watched sockets.
+// measureUsage returns the process's goroutines, large buffers and watched sockets.
 func measureUsage() [3]int {
 	processPoller.mutex.Lock()
 	defer processPoller.mutex.Unlock()
-	return [3]int{runtime.NumGoroutine(), int(usedBufferSize.Load()), len(processPoller.watches)}
+	return [3]int{runtime.NumGoroutine(), int(largeBufferCount.Load()), len(processPoller.watches)}
 }
 
 // waitForUsage fails unless measureUsage falls to limits.
