@@ -72,7 +72,8 @@ var getProcessFlows = sync.OnceValue(func() *flowTable {
 	return table
 })
 
-func (t *flowTable) shareMachinePorts(machine machinePorts) {
+func (t *flowTable) shareMachinePorts(path string) {
+	machine := &machinePorts{path: path}
 	t.ports.machine, t.reservedPorts.machine = machine, machine
 }
 

@@ -8,50 +8,61 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 )
 
-// machinePorts is the path of a table that all hosts of a machine share, or "" for none. It gives each local UDP port to one
-// PortFile at a time, which in turn gives it to one caller. Its records are those of a PortFile, with an owner for the caller.
-type machinePorts string
+// machinePortsReopenInterval bounds how long a process uses a table that a cleaner of temporary files has removed.
+const machinePortsReopenInterval = time.Second
+
+// machinePorts is a table that all hosts of a machine share. It gives each local UDP port to one PortFile at a time, which in turn gives
+// it to one caller. Its records are those of a PortFile, with an owner for the caller. It is safe for concurrent use.
+type machinePorts struct {
+	path string
+	// mutex guards the fields below, and is a leaf. file is nil before the first claim and after a failure to open it.
+	mutex    sync.Mutex
+	file     *os.File
+	openedAt time.Time
+}
 
 // locateMachinePorts returns a path that every user can create. The 1 is the format's version.
-func locateMachinePorts() machinePorts {
+func locateMachinePorts() (path string) {
 	const name = "holdfast-ports-1"
 	switch runtime.GOOS {
 	case "linux":
 		// Each network namespace has its own ports. systemd's PrivateTmp leaves this directory shared.
 		namespace, _ := os.Readlink("/proc/self/ns/net")
-		return machinePorts("/dev/shm/" + name + "-" + strings.Trim(namespace, "net:[]"))
+		return "/dev/shm/" + name + "-" + strings.Trim(namespace, "net:[]")
 	case "windows":
-		return machinePorts(filepath.Join(os.Getenv("ProgramData"), name))
+		return filepath.Join(os.Getenv("ProgramData"), name)
 	}
 	return "/tmp/" + name
 }
 
-// claimPort records or extends a lease of owner, unless another owner has the port. The caller has bound the port, so this needs no lock.
-func (m machinePorts) claimPort(owner uint64, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
-	if m == "" {
-		return true, nil
+// claimPort records or extends a lease of owner, unless another owner has the port. The caller has bound the port, so no other process writes its record.
+func (m *machinePorts) claimPort(owner uint64, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.file == nil || time.Since(m.openedAt) >= machinePortsReopenInterval {
+		// A nil file returns an error.
+		_ = m.file.Close()
+		if m.file, err = m.openFile(); err != nil {
+			return false, err
+		}
+		m.openedAt = time.Now()
 	}
-	// The file is opened each time, because a cleaner of temporary files may have removed it.
-	file, err := m.openFile()
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
 	offset, now := locatePortRecord(port, server), time.Now()
-	held, err := readPortRecord(file, offset)
+	held, err := readPortRecord(m.file, offset)
 	if err != nil || held.isLive(now) && held.CallerHash != owner {
 		return false, err
 	}
-	return true, writePortRecord(file, offset, newPortRecord(owner, 0, now))
+	return true, writePortRecord(m.file, offset, newPortRecord(owner, 0, now))
 }
 
 // openFile refuses a link, which another user may have put in the directory.
-func (m machinePorts) openFile() (*os.File, error) {
+func (m *machinePorts) openFile() (*os.File, error) {
 	const everyUser = 0o666
-	path := string(m)
+	path := m.path
 	listed, err := os.Lstat(path)
 	if errors.Is(err, os.ErrNotExist) {
 		if created, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, everyUser); err == nil {

@@ -16,7 +16,7 @@ func TestLateReplyReachesNoCallerOfHostWithAnotherFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			server := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
 			defer server.Close()
-			machine := machinePorts(filepath.Join(t.TempDir(), "machine"))
+			machine := filepath.Join(t.TempDir(), "machine")
 			startHost := func() *Backend {
 				// Not even root can open a directory for writing.
 				path := t.TempDir()
@@ -37,7 +37,7 @@ func TestLateReplyReachesNoCallerOfHostWithAnotherFile(t *testing.T) {
 }
 
 func TestMachinePortIsFreeAfterItsRecordExpires(t *testing.T) {
-	machine, server := machinePorts(filepath.Join(t.TempDir(), "machine")), netip.MustParseAddrPort("192.0.2.1:53")
+	machine, server := &machinePorts{path: filepath.Join(t.TempDir(), "machine")}, netip.MustParseAddrPort("192.0.2.1:53")
 	synctest.Test(t, func(t *testing.T) {
 		for index, step := range []struct {
 			delay    time.Duration
@@ -58,7 +58,7 @@ func TestMachinePortsAreNotWrittenThroughLink(t *testing.T) {
 	if _, err := os.Stat(link); err != nil {
 		t.Skip("the system has no symbolic links:", err)
 	}
-	_, err := machinePorts(link).claimPort(1, 1, netip.MustParseAddrPort("192.0.2.1:53"))
+	_, err := (&machinePorts{path: link}).claimPort(1, 1, netip.MustParseAddrPort("192.0.2.1:53"))
 	if size := mustSucceed(os.Stat(target)).Size(); err == nil || size != 0 {
 		t.Errorf("error=%v target_size=%d, expected an error and no write", err, size)
 	}

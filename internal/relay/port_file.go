@@ -142,14 +142,14 @@ func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) 
 }
 
 // claimMachinePort reports false if a host with another file has leased port. Without a usable table it knows of none.
-func (f *PortFile) claimMachinePort(machine machinePorts, port uint16, server netip.AddrPort) bool {
-	if f == nil {
+func (f *PortFile) claimMachinePort(machine *machinePorts, port uint16, server netip.AddrPort) bool {
+	if f == nil || machine == nil {
 		return true
 	}
 	isClaimed, err := machine.claimPort(f.pathHash, port, server)
 	if err != nil {
 		f.machineWarnings.Do(func() {
-			f.logger.Warn("cannot share UDP ports with other hosts of this machine, so none of them may serve the same UDP server", "path", string(machine), "error", err)
+			f.logger.Warn("cannot share UDP ports with other hosts of this machine, so none of them may serve the same UDP server", "path", machine.path, "error", err)
 		})
 	}
 	return isClaimed || err != nil

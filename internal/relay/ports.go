@@ -32,7 +32,8 @@ type portLeases struct {
 	limit int
 	// isReserved selects the reserved ports in place of all others. No PortFile records those.
 	isReserved bool
-	machine    machinePorts
+	// machine may be nil.
+	machine *machinePorts
 
 	// mutex guards the fields below and those of each lease, and is a leaf.
 	mutex    sync.Mutex
