@@ -122,7 +122,8 @@ func (m *Machine) Write(now clock.Instant, data []byte) (int, error) {
 func (m *Machine) sendDatagram(now clock.Instant, payload []byte) {
 	m.leaveFailedRoute(now)
 	m.account.recordTransmission()
-	if m.recovery.request != 0 {
+	// If a datagram that carries an acknowledgment is lost, the peer that has asked for it finds out why.
+	if m.recovery.request != 0 || m.receiver.ackAt != clock.Never {
 		m.transmit(now, m.route, protocol.FlagDatagram, Segment{Flags: FlagDatagram, Payload: payload})
 	} else {
 		// One datagram in each round trip is acknowledged, so that a failed route is noticed.
