@@ -73,6 +73,10 @@ type Plan struct {
 	commonWeights Distribution
 	// commonShare is the fraction of connects that go to common services.
 	commonShare float64
+
+	// AddressableService is hosted by addressableHosts. It is nil if the population has no addressable group.
+	AddressableService *Service
+	addressableHosts   []*Device
 }
 
 // Build derives the plan. source is not yet scaled.
@@ -91,6 +95,7 @@ func Build(source *scenario.Scenario, scale float64, seed uint64) (*Plan, error)
 	}
 	p.buildSiteServices()
 	p.buildDevices()
+	p.buildAddressableService()
 	p.Admin = p.addNode(Node{Name: "admin", Role: RoleAdmin, Region: len(scaled.Topology.Regions) - 1, Rack: p.addRack()})
 	if err := p.planFaults(); err != nil {
 		return nil, err

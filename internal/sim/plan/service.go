@@ -21,6 +21,8 @@ type Service struct {
 	Hosts []NodeID
 	// Share is the service's expected fraction of all connects.
 	Share float64
+	// HostName is set only by DrawAddressableHost.
+	HostName string
 }
 
 // Team is a set of devices with equal access.

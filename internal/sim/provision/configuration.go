@@ -18,10 +18,11 @@ import (
 )
 
 const (
-	memberAttribute = "member"
-	hostAttribute   = "host"
-	canaryAttribute = "canary"
-	commonAttribute = "common"
+	memberAttribute      = "member"
+	hostAttribute        = "host"
+	canaryAttribute      = "canary"
+	commonAttribute      = "common"
+	addressableAttribute = "addressable"
 
 	// revisionCount makes it unlikely that a change leaves its object as it was.
 	revisionCount = 1000
@@ -66,7 +67,11 @@ func (c *Cluster) listAttributes(device *plan.Device) []string {
 	case plan.Canary:
 		return []string{canaryAttribute}
 	default:
-		return []string{memberAttribute, formatTeam(device.Team), c.deployment.Plan.Nodes[device.Site].Name}
+		attributes := []string{memberAttribute, formatTeam(device.Team), c.deployment.Plan.Nodes[device.Site].Name}
+		if c.deployment.Plan.IsAddressableHost(device) {
+			return append(attributes, addressableAttribute)
+		}
+		return attributes
 	}
 }
 
@@ -114,6 +119,9 @@ func (c *Cluster) buildServices() (services []*apiv1.Service) {
 	}
 	for index, service := range p.Services {
 		services = append(services, &apiv1.Service{Id: uint32(service.ID), Name: service.Name, Attributes: []string{grants[index], "class-" + service.Class}})
+	}
+	if service := p.AddressableService; service != nil {
+		services = append(services, &apiv1.Service{Id: uint32(service.ID), Name: service.Name, Attributes: []string{addressableAttribute}, Addressable: true})
 	}
 	return services
 }
@@ -175,6 +183,10 @@ func (c *Cluster) buildPolicies() []*apiv1.Policy {
 		if site := &p.Nodes[id]; len(site.Services) > 0 {
 			policies = append(policies, newDial(site.Name, anyOf(site.Name), anyOf(site.Name)))
 		}
+	}
+	if selector := anyOf(addressableAttribute); p.AddressableService != nil {
+		policies = append(policies, newDial("members-dial-devices", anyOf(memberAttribute), selector),
+			&apiv1.Policy{Name: "devices-bind", Action: apiv1.Action_ACTION_BIND, Identities: selector, Services: selector})
 	}
 	return policies
 }

@@ -102,6 +102,8 @@ type Population struct {
 	// SiteServices is the number of services that one more host at each site
 	// binds through the site's routers. Only that site's devices may dial them.
 	SiteServices int `yaml:"site_services"`
+	// AddressableGroup is the group whose devices also host one addressable service, which every member may dial, or "".
+	AddressableGroup string `yaml:"addressable_group"`
 }
 
 // Group is a named fraction of every site's devices.

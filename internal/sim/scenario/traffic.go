@@ -66,6 +66,8 @@ type ConnectStream struct {
 	ReplyBytes int `yaml:"reply_bytes"`
 	// AtSite dials the services of the device's own site.
 	AtSite bool `yaml:"at_site"`
+	// ToDevices dials a random device of Population.AddressableGroup by its name, which implies DialPlain.
+	ToDevices bool `yaml:"to_devices"`
 	// RedialWithin, if set, replaces each circuit that was reset by a warm connect, at a uniform time within it.
 	RedialWithin time.Duration `yaml:"redial_within"`
 }

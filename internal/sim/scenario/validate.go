@@ -244,6 +244,12 @@ func (v *validator) validateConnectStream(path string, stream *ConnectStream) {
 	v.require(stream.Period == 0 || stream.PeakRate() == 0 && stream.Kind != Cold, "%s: period=%s excludes rate, ramp and kind cold", path, stream.Period)
 	v.require(stream.Spread >= 0 && stream.Spread <= stream.Period, "%s.spread=%s must be from 0s to period=%s", path, stream.Spread, stream.Period)
 	v.require(!stream.AtSite || v.Population.SiteServices > 0 && stream.Kind != Forbidden, "%s.at_site needs population.site_services, and kind warm or cold", path)
+	hostingGroup := v.Population.AddressableGroup
+	if stream.ToDevices {
+		v.requireGroup("population.addressable_group", hostingGroup)
+		v.require(stream.Kind != Forbidden && !stream.AtSite, "%s.to_devices excludes at_site and kind forbidden", path)
+	}
+	v.require(stream.Kind != Cold || stream.Group != hostingGroup, "%s: the devices of addressable_group=%q are never idle, so they exclude kind cold", path, hostingGroup)
 	isKnownMode := slices.Contains([]DialMode{DialEarly, DialPlain, DialIdempotent}, stream.Dial)
 	v.require(isKnownMode, "%s.dial=%q must be early, plain or idempotent", path, stream.Dial)
 	v.requirePeriod(path+".redial_within", stream.RedialWithin)

@@ -112,7 +112,11 @@ func (a *arrival) drawRequest(p *plan.Plan, stream *scenario.ConnectStream, rand
 	case stream.AtSite:
 		drawService = p.DrawSiteService
 	}
-	a.service = &p.Services[drawService(a.device.Device, random)]
+	if stream.ToDevices {
+		a.service = p.DrawAddressableHost(random)
+	} else {
+		a.service = &p.Services[drawService(a.device.Device, random)]
+	}
 	a.stream, a.replyBytes = stream, stream.ReplyBytes
 }
 

@@ -26,6 +26,8 @@ type device struct {
 	credentials *pki.Credentials
 	// connectionAttemptCount counts the TCP connections that the device has started.
 	connectionAttemptCount atomic.Uint32
+	// listener is nil unless the device hosts the addressable service.
+	listener atomic.Pointer[sdk.Listener]
 
 	// mutex is a leaf in the lock order.
 	mutex   sync.Mutex
@@ -106,7 +108,25 @@ func (d *device) powerOff(ctx context.Context, start, duration time.Duration) {
 	ctx, cancel := d.owner.limitOperation(ctx, start+duration)
 	defer cancel()
 	// A failure shows in the device's later operations.
-	_ = d.acquire().Connect(ctx)
+	d.acquire()
+	_ = d.start(ctx)
+}
+
+// start logs in, and binds the addressable service if the device hosts it.
+func (d *device) start(ctx context.Context) error {
+	child, client := d.owner.child, d.getClient()
+	if err := client.Connect(ctx); err != nil || !child.Plan.IsAddressableHost(d.Device) {
+		return err
+	}
+	// With one router, each roam moves the listener.
+	service := child.Plan.AddressableService.Name
+	listener, err := client.Listen(ctx, service, sdk.WithRouterCount(1))
+	if err == nil {
+		d.listener.Store(listener)
+		// A reply verifies only if it is from the named device.
+		go (&Hosts{child: child, exchanges: d.owner.exchanges}).acceptConnections(context.WithoutCancel(ctx), listener, d.Name()+service)
+	}
+	return err
 }
 
 // acquire keeps the device's client until release.

@@ -114,10 +114,13 @@ func (d *Devices) limitOperation(ctx context.Context, start time.Duration) (cont
 // listExpectedServices returns the sorted names of the services that member may dial.
 func (d *Devices) listExpectedServices(member *device) []string {
 	p, names := d.child.Plan, d.expectedViews[member.Team]()
-	if len(p.Nodes[member.Site].Services) == 0 {
+	if len(p.Nodes[member.Site].Services) == 0 && p.AddressableService == nil {
 		return names
 	}
 	names = slices.Clone(names)
+	if p.AddressableService != nil {
+		names = append(names, p.AddressableService.Name)
+	}
 	for _, index := range p.Nodes[member.Site].Services {
 		names = append(names, p.Services[index].Name)
 	}
@@ -133,7 +136,7 @@ func (d *Devices) SetUp(ctx context.Context) error {
 			return err
 		}
 		current.client = current.createClient()
-		return d.child.RetryPaced(ctx, "connect a device", current.client.Connect)
+		return d.child.RetryPaced(ctx, "connect a device", current.start)
 	})
 	if err != nil {
 		return err
@@ -181,10 +184,15 @@ func (d *Devices) RunTraffic(ctx context.Context) {
 	}
 }
 
-// AddTotals counts the devices' connection attempts and downloads.
+// AddTotals counts the devices' connection attempts, downloads and hosted streams.
 func (d *Devices) AddTotals(totals *process.Sample) {
 	totals.Counts[history.DeviceConnections] += d.connectionAttemptCount.Load()
 	totals.Counts[history.TransferredBytes] += d.downloadedBytes.Load()
+	for _, current := range d.all {
+		if listener := current.listener.Load(); listener != nil {
+			totals.HeldCircuits[history.HeldByHost] += listener.StreamCount()
+		}
+	}
 }
 
 // HandleEpisode schedules what the devices do about an episode.

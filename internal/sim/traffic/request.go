@@ -49,15 +49,17 @@ func classifyError(err error) apierror.Code {
 }
 
 // dialWithRequest returns a stream to service on which request has been sent.
-func dialWithRequest(ctx context.Context, client *sdk.Client, mode scenario.DialMode, service string, request []byte) (*sdk.Conn, error) {
-	switch mode {
-	case scenario.DialEarly:
-		return client.DialEarly(ctx, service, request)
-	case scenario.DialIdempotent:
-		return client.DialIdempotent(ctx, service, request)
-	case scenario.DialPlain:
+func dialWithRequest(ctx context.Context, client *sdk.Client, mode scenario.DialMode, service *plan.Service, request []byte) (conn *sdk.Conn, err error) {
+	switch {
+	case service.HostName != "":
+		conn, err = client.DialHost(ctx, service.Name, service.HostName)
+	case mode == scenario.DialEarly:
+		return client.DialEarly(ctx, service.Name, request)
+	case mode == scenario.DialIdempotent:
+		return client.DialIdempotent(ctx, service.Name, request)
+	default:
+		conn, err = client.Dial(ctx, service.Name)
 	}
-	conn, err := client.Dial(ctx, service)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +88,7 @@ func (d *device) sendRequest(ctx context.Context, client *sdk.Client, mode scena
 	header.encode(buffers.request)
 	result.seed = buffers.computeSeed()
 	child, attemptStart := d.owner.child, d.owner.child.Now()
-	conn, err := dialWithRequest(ctx, client, mode, service.Name, buffers.request)
+	conn, err := dialWithRequest(ctx, client, mode, service, buffers.request)
 	// The SDK never repeats early data that a host may have got. This request is
 	// idempotent, so the device does, within the same deadline.
 	for isRepeatable(err) && process.Sleep(ctx, repeatDelay) {
@@ -95,7 +97,7 @@ func (d *device) sendRequest(ctx context.Context, client *sdk.Client, mode scena
 			result.deadHostRepeatCount++
 		}
 		attemptStart = child.Now()
-		conn, err = dialWithRequest(ctx, client, mode, service.Name, buffers.request)
+		conn, err = dialWithRequest(ctx, client, mode, service, buffers.request)
 	}
 	if err != nil {
 		result.arrival = d.owner.child.Now()
@@ -109,7 +111,7 @@ func (d *device) sendRequest(ctx context.Context, client *sdk.Client, mode scena
 	if err == nil {
 		_, err = io.ReadFull(conn, buffers.reply[count:])
 	}
-	if err == nil && !buffers.verifyReply(service.Name, d.credentials.Name) {
+	if err == nil && !buffers.verifyReply(service.HostName+service.Name, d.credentials.Name) {
 		err = errWrongReply
 	}
 	if err == nil && header.kind == requestOnce {
