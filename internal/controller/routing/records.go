@@ -222,14 +222,14 @@ func (n *Network) collectRecords(now clock.Instant, state *decision.State) (chan
 	clear(n.changedEgresses)
 	n.markEarlyServices()
 	n.recheckDenied(state)
+	maps.DeleteFunc(a.changed, func(key recordKey, _ struct{}) bool { return isAddressable(state, key.service) })
 	for _, key := range slices.SortedFunc(maps.Keys(a.changed), compareRecordKeys) {
-		if n.findTerminator(key).takesDials() && !isAddressable(state, key.service) {
+		if n.findTerminator(key).takesDials() {
 			a.arrivals.add(key)
 			delete(a.changed, key)
 		}
 	}
 	a.releaseRecords(now, a.changed)
-	maps.DeleteFunc(a.changed, func(key recordKey, _ struct{}) bool { return isAddressable(state, key.service) })
 	for _, key := range slices.SortedFunc(maps.Keys(a.changed), compareRecordKeys) {
 		record := n.readRecord(now, key)
 		if !discovery.IsOffline(record) && !n.findTerminator(key).isAllowed(state) {

@@ -189,9 +189,11 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	router.terminators[key] = added
 	added.listener.removeEgress(router)
 	added.listener.terminators = append(added.listener.terminators, added)
-	if existing != nil && existing.differsOnlyInScore(added) {
+	switch {
+	case presence.IsAddressable:
+	case existing != nil && existing.differsOnlyInScore(added):
 		n.announcer.scores.add(added.getRecordKey())
-	} else {
+	default:
 		n.markChanged(added)
 	}
 	n.invalidateService(service)
