@@ -98,3 +98,18 @@ func ExampleClient_Listen() {
 	server := &http.Server{Handler: http.HandlerFunc(greet), ReadHeaderTimeout: 10 * time.Second}
 	log.Print(server.Serve(listener))
 }
+
+// Each scanner hosts the addressable service "console", and the helpdesk reaches one of them.
+func ExampleClient_DialHost() {
+	client := openExampleClient()
+	defer client.Close()
+
+	conn, err := client.DialHost(context.Background(), "console", "scanner-17")
+	if errors.Is(err, sdk.ErrNoTerminator) {
+		log.Fatal("scanner-17 is offline")
+	} else if err != nil {
+		log.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprintln(conn, "status")
+}
