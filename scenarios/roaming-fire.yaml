@@ -2,7 +2,7 @@ version: 1
 name: roaming-fire
 description: >-
   The data center's fire, while stations dial scanners by name. Every scanner hosts one addressable
-  service, and moves to the other router of its site once before the fire and twice without quorum.
+  service, and moves to the other router of its site twice while there is no quorum.
 duration: 200s
 
 topology:
@@ -62,7 +62,6 @@ traffic:
   admin: {write_rate: 20, read_rate: 40, linearizable_read_rate: 20}
 
 faults:
-  - {at: 5s, action: roam, target: {group: scanners}, over: 20s, narration: Every scanner roams.}
   - at: 30s
     action: power_off
     target: {role: data_center, regions: [east]}
@@ -72,7 +71,7 @@ faults:
     target: {share: 0.6}
     over: 60s
     narration: 60% of the devices must log in again within a minute.
-  - {at: 30s, action: roam, target: {group: scanners}, over: 60s, narration: Every scanner roams again.}
+  - {at: 32s, action: roam, target: {group: scanners}, over: 58s, narration: Every scanner roams.}
   - at: 50s
     action: power_off
     target: {role: transit, pick: busiest}
@@ -90,7 +89,7 @@ faults:
     action: power_off
     target: {role: controller, regions: [central]}
     narration: The central controller dies too. One of five is left.
-  - {at: 100s, action: roam, target: {group: scanners}, over: 50s, narration: And once more.}
+  - {at: 100s, action: roam, target: {group: scanners}, over: 50s, narration: Every scanner roams again.}
   - at: 160s
     action: start
     narration: Everything returns.

@@ -228,6 +228,7 @@ func (c *Channel) HandleEnd(now clock.Instant, err error) {
 	r.streamCount--
 	if r.streamCount == 0 {
 		r.target.remotes.Delete(r.Binding)
+		r.target.scheduleRemoval(now)
 	}
 	if d := c.dial; d != nil {
 		c.leaveDial()
@@ -400,5 +401,6 @@ func (c *Channel) handleLoss(now clock.Instant) {
 // turns into one reconcile.
 func (c *Channel) requestCircuit(now clock.Instant) {
 	c.remote.moving.Set(c, c)
+	c.remote.target.resumeSteps()
 	c.dialer().WakeBy(now)
 }

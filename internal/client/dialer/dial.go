@@ -149,6 +149,7 @@ func (d *dial) hasEnded() bool { return d.done == nil }
 // wait leaves the dial to its target's next reconcile.
 func (d *dial) wait(now clock.Instant) {
 	d.target.waiting = append(d.target.waiting, d)
+	d.target.resumeSteps()
 	d.target.dialer.Invalidate(now)
 }
 
@@ -352,6 +353,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	channel.dial = d
 	d.channel = channel
 	t.openingCount++
+	t.resumeSteps()
 	d.isLeaving = false
 	d.tokenSerial = dialer.session.Serial()
 	ingress.PresentToken()
@@ -406,7 +408,7 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 		t.grant = nil
 	}
 	if decision.needsLogin {
-		t.dialer.session.RecordRefusal(d.Service, d.tokenSerial)
+		t.dialer.session.RecordRefusal(t.formatName(), d.tokenSerial)
 	}
 	switch decision.action {
 	case retryNever:

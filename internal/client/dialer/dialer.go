@@ -27,6 +27,8 @@ type Dialer struct {
 	session  *session.Session
 	endpoint *endpoint.Endpoint
 	targets  ordered.Map[targetKey, *target]
+	// steppedTargets holds those that each step visits: all but the named hosts that need nothing.
+	steppedTargets ordered.Map[*target, *target]
 	// activeTargets holds those that were waiting when the present step began.
 	activeTargets []*target
 	tables        map[*routerselect.Attachment]*circuitTable
@@ -84,7 +86,9 @@ func (dialer *Dialer) canOpen() bool {
 }
 
 // BeginStep must precede the other parts' share of each step, which reads HasWaitingDial.
-func (dialer *Dialer) BeginStep() { dialer.activeTargets = dialer.targets.Select((*target).isWaiting) }
+func (dialer *Dialer) BeginStep() {
+	dialer.activeTargets = dialer.steppedTargets.Select((*target).isWaiting)
+}
 
 // HasWaitingDial implements session.Needs.
 func (dialer *Dialer) HasWaitingDial() bool {
@@ -96,10 +100,10 @@ func (dialer *Dialer) Reconcile(now clock.Instant) {
 	for _, active := range dialer.activeTargets {
 		active.reconcile(now)
 	}
-	for _, each := range dialer.targets.Values() {
+	for _, each := range dialer.steppedTargets.Values() {
 		each.superviseSearches(now)
 	}
-	dialer.removeIdleHosts(now)
+	dialer.suspendIdleHosts(now)
 }
 
 // HandleSegment takes the payload of a FrameChannel from a, and does not retain it.

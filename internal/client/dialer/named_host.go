@@ -13,18 +13,44 @@ import (
 const (
 	// maxHostSize is that of the longest name of an identity.
 	maxHostSize = 128
-	// hostRetention is how long the target of a named host outlasts its last offer, because each step visits every target.
+	// hostRetention is how long the target of a named host outlasts its last stream. Nothing announces the host's moves to it.
 	hostRetention = 5 * time.Second
 )
 
 // targetKey holds DialRequest.Service and Host.
 type targetKey struct{ name, host string }
 
-func (dialer *Dialer) removeIdleHosts(now clock.Instant) {
-	for _, idle := range dialer.targets.Select(func(t *target) bool {
-		return t.host != "" && t.remotes.Len() == 0 && now.Sub(max(t.offeredAt, t.resolvedAt)) >= hostRetention
-	}) {
-		idle.removeIfUnused()
+// formatName returns the service's name, or HOST/SERVICE. So a host that refuses a token delays no dial to another.
+func (k targetKey) formatName() string {
+	if k.host == "" {
+		return k.name
+	}
+	return k.host + "/" + k.name
+}
+
+// resumeSteps must accompany each change that ends isIdleHost.
+func (t *target) resumeSteps() { t.dialer.steppedTargets.Set(t, t) }
+
+// isIdleHost reports whether t is a named host for which a step has nothing to do.
+func (t *target) isIdleHost() bool {
+	return t.host != "" && t.openingCount+len(t.reachability.GetSilent())+len(t.reachability.GetGone()) == 0 && !t.isWaiting()
+}
+
+// suspendIdleHosts keeps the cost of a step from growing with the hosts that a device has dialed.
+func (dialer *Dialer) suspendIdleHosts(now clock.Instant) {
+	for _, named := range dialer.steppedTargets.Select(func(t *target) bool { return t.host != "" }) {
+		if named.isIdleHost() {
+			dialer.steppedTargets.Delete(named)
+		}
+		named.scheduleRemoval(now)
+	}
+}
+
+// scheduleRemoval does nothing unless t is a named host with no stream.
+func (t *target) scheduleRemoval(now clock.Instant) {
+	if t.host != "" && t.remotes.Len() == 0 && !t.retentionTimer.IsScheduled() {
+		t.retentionTimer.Fire = func(clock.Instant) { t.removeIfUnused() }
+		t.dialer.Timers.Schedule(&t.retentionTimer, now.Add(hostRetention))
 	}
 }
 

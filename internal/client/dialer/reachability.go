@@ -39,6 +39,7 @@ func (t *target) setReachability(now clock.Instant, reachability *wirev1.Reachab
 	if len(previous) == 0 && reachability == nil {
 		return
 	}
+	t.resumeSteps()
 	returned := slices.DeleteFunc(previous, t.isUnreachable)
 	ingress := t.dialer.selector.Ingress()
 	channels := t.dialer.getTable(ingress).channels.Select(func(c *Channel) bool { return c.remote.target == t })

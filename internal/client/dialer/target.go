@@ -69,6 +69,8 @@ type target struct {
 	// resolveErr is the outcome of the last resolve at the present ingress.
 	resolveErr error
 	search     routerselect.Search
+	// retentionTimer removes the target of a named host.
+	retentionTimer clock.Timer
 }
 
 type offeredListener struct {
@@ -83,6 +85,7 @@ func (dialer *Dialer) getOrCreateTarget(key targetKey) *target {
 		found = &target{dialer: dialer, targetKey: key}
 		found.deferred.timer.Fire = found.releaseDials
 		dialer.targets.Set(key, found)
+		found.resumeSteps()
 	}
 	return found
 }
@@ -90,6 +93,8 @@ func (dialer *Dialer) getOrCreateTarget(key targetKey) *target {
 func (t *target) removeIfUnused() {
 	if len(t.waiting)+len(t.deferred.dials) == 0 && t.remotes.Len() == 0 && !t.retry.IsPending {
 		t.dialer.targets.Delete(t.targetKey)
+		t.dialer.steppedTargets.Delete(t)
+		t.dialer.Timers.Cancel(&t.retentionTimer)
 	}
 }
 
@@ -127,7 +132,7 @@ func (t *target) reconcile(now clock.Instant) {
 	for _, r := range t.remotes.Select((*remote).isMoving) {
 		r.reconcile(now)
 	}
-	if dialer.canOpen() && !dialer.session.AwaitsKeys() && !dialer.session.IsRefusedBy(t.name) {
+	if dialer.canOpen() && !dialer.session.AwaitsKeys() && !dialer.session.IsRefusedBy(t.formatName()) {
 		t.waiting = slices.DeleteFunc(t.waiting, func(d *dial) bool { return d.tryOpen(now) })
 		if len(t.waiting) > 0 && !t.awaitsReturn() && t.retry.IsDue(dialer.Loop, now, true) {
 			t.resolve(now, t.skipsCache || (t.serviceID != 0 && !t.isAuthorized()))

@@ -128,7 +128,7 @@ func (s *Session) NeedsSessionNow() bool {
 	return len(s.waiting) > 0 || s.view.isAwaited() || s.config.Needs.HasWaitingDial()
 }
 
-// RecordRefusal follows a host of service that has refused the token that serial numbers, and makes a login due.
+// RecordRefusal follows a host of service, which may also name that host, that has refused the token that serial numbers, and makes a login due.
 func (s *Session) RecordRefusal(service string, serial uint32) {
 	if s.serial == serial && !s.IsRefusedBy(service) {
 		s.refusers = append(s.refusers, service)

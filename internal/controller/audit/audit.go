@@ -86,7 +86,7 @@ func (l *Log) Record(event *apiv1.AuditEvent, outcome error) {
 		event.Detail += failure.Message
 	}
 	// Routers relay a device's text unchecked, and protobuf refuses to encode invalid UTF-8.
-	for _, text := range []*string{&event.Actor, &event.Identity, &event.Target, &event.Detail, &event.Service} {
+	for _, text := range []*string{&event.Actor, &event.Identity, &event.Target, &event.Detail, &event.Service, &event.Host} {
 		*text = sanitizeText(*text)
 	}
 	l.publish(accesslog.AppendRecord(nil, event), l.selectWriter(event.Type))

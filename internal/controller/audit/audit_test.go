@@ -329,3 +329,10 @@ func TestLongCircuitThatEndedUnreportedHasOpenEvent(t *testing.T) {
 		t.Errorf("events = %v, expected the open of the second circuit, and two ends", events)
 	}
 }
+
+func TestDialedHostNameIsRecordedAsValidText(t *testing.T) {
+	event := &apiv1.AuditEvent{Type: "denial", Host: "scanner\xff"}
+	if newLog().Record(event, nil); event.Host != "scanner\uFFFD" {
+		t.Errorf("host=%q, expected a replacement character", event.Host)
+	}
+}

@@ -81,7 +81,7 @@ func (s *service) findBestRank() uint32 {
 
 // needsOtherOpinion reports whether a controller that hears other routers may know more.
 func (s *service) needsOtherOpinion() bool {
-	return s.expiryMs != 0 && (s.isIncomplete || s.lacksNews(0) || s.findBestRank() >= retainedRank)
+	return s.expiryMs != 0 && s.mayListHosts() && (s.isIncomplete || s.lacksNews(0) || s.findBestRank() >= retainedRank)
 }
 
 func (s *service) isInUse(now clock.Instant) bool {
