@@ -69,6 +69,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		Region:          state.Snapshot.Controller(ids.Controller(g.options.Credentials.ID)).GetRegion(),
 		IsLeader:        g.isLeader(state),
 		ViewIndex:       state.Snapshot.ViewVersion(),
+		CatalogIndex:    new(state.Snapshot.CatalogVersion()),
 		KeySet:          g.DescribeKeySet(state.Snapshot),
 		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),
 		HeardDigest:     g.digests.Load().Heard,

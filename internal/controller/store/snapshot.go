@@ -107,6 +107,11 @@ func (s *Snapshot) EpochStartIndex() uint64 { return s.index >> epochShift << ep
 // ViewVersion returns an index after which the View of no identity has changed.
 func (s *Snapshot) ViewVersion() uint64 { return max(s.viewVersion, s.EpochStartIndex()) }
 
+// CatalogVersion returns an index after which no service or policy has changed.
+func (s *Snapshot) CatalogVersion() uint64 {
+	return max(s.Version(apiv1.Kind_KIND_SERVICE), s.Version(apiv1.Kind_KIND_POLICY), s.EpochStartIndex())
+}
+
 // KeySetVersion returns an index after which no signing key has changed.
 func (s *Snapshot) KeySetVersion() uint64 {
 	return max(s.Version(apiv1.Kind_KIND_CONTROLLER), s.EpochStartIndex())

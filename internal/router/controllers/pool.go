@@ -334,6 +334,14 @@ func (p *Pool) readClusterTimeMs(now clock.Instant) int64 {
 	return p.borrowedOrigin.Add(time.Duration(now)).UnixMilli()
 }
 
+// FindCatalogIndex returns the greatest Status.catalog_index of the responsive controllers.
+func (p *Pool) FindCatalogIndex() (index uint64) {
+	for _, session := range p.listResponsive() {
+		index = max(index, *cmp.Or(session.status.CatalogIndex, &session.status.ViewIndex))
+	}
+	return index
+}
+
 // Summarize returns the best of the responsive controllers' statuses: what devices are told, and the expiry of a new ticket.
 func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
 	summary = &wirev1.Welcome{Beacon: p.beacon, ControllerIds: p.ListHeardIDs(clock.Never)}

@@ -62,6 +62,8 @@ type Device struct {
 	// hasAnnouncedSession and announcedGrantIndex are from the last Welcome.
 	hasAnnouncedSession bool
 	announcedGrantIndex uint64
+	// mayHaveLostAccess says that a change since the last Welcome has named the identity.
+	mayHaveLostAccess bool
 	// reportedExpiryMs is the session's expiry as of the last sweep.
 	reportedExpiryMs int64
 	isRemoved        bool
@@ -173,7 +175,7 @@ func (d *Device) handlePing(now clock.Instant, requestID uint64, ping *wirev1.Pi
 		d.keepalive = min(time.Duration(ping.KeepaliveMs)*time.Millisecond, protocol.MaxKeepalive)
 	}
 	if d.host != nil {
-		d.server.egress.SetHostIdle(now, d.host, d.keepalive > protocol.DeviceKeepalive)
+		d.server.egress.SetHostIdle(now, d.host, d.isIdle())
 	}
 	if d.version == "" && ping.Version != "" && len(ping.Version) <= maxVersionLength && utf8.ValidString(ping.Version) {
 		d.version = ping.Version
@@ -184,6 +186,9 @@ func (d *Device) handlePing(now clock.Instant, requestID uint64, ping *wirev1.Pi
 		d.sendWelcome(requestID, d.server.newWelcome())
 	}
 }
+
+// isIdle reports whether the device has announced the keepalive of one without a stream.
+func (d *Device) isIdle() bool { return d.keepalive > protocol.DeviceKeepalive }
 
 // SetRootID records the root of the device's certificate for the controllers, unless id is 0.
 func (d *Device) SetRootID(now clock.Instant, id pki.RootID) {

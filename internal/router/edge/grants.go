@@ -89,6 +89,7 @@ func (s *Server) HandleChanges(changes *wirev1.Changes) {
 	if !changes.Everything && changes.RevocationIndex == 0 {
 		return
 	}
+	s.recordLosses(changes)
 	s.forgetGrants(func(retained retainedGrant) bool {
 		return controllers.MayRevoke(changes, controllers.ContainsID(changes.Services, retained.ServiceId), retained.Index)
 	})

@@ -62,6 +62,8 @@ type Server struct {
 	localBindings map[string][]ids.Binding
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
+	// catalogIndex is the controllers' as of announced.
+	catalogIndex uint64
 }
 
 // NewServer returns a Server with no connections.
@@ -163,9 +165,24 @@ func (s *Server) identifyRequiredRoot() pki.RootID {
 // sendWelcome sets the fields of welcome that differ between connections.
 func (d *Device) sendWelcome(requestID uint64, welcome *wirev1.Welcome) {
 	d.hasAnnouncedSession = d.client.HasSession()
-	d.announcedGrantIndex = d.client.GrantIndex()
+	d.announcedGrantIndex, d.mayHaveLostAccess = d.client.GrantIndex(), false
 	welcome.HasSession, welcome.GrantIndex = new(d.hasAnnouncedSession), d.announcedGrantIndex
 	d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}, nil)
+}
+
+// needsViewIndex reports whether the device must hear that some view has changed. The identities of a fleet are edited all the time,
+// so an idle device hears only of its own: of a loss here, and of a gain through announceSession. Its next ping covers any other case.
+func (d *Device) needsViewIndex(hasNewCatalog bool) bool {
+	return d.isWatching && (hasNewCatalog || d.mayHaveLostAccess || !d.isIdle())
+}
+
+// recordLosses marks the devices whose views changes may have narrowed.
+func (s *Server) recordLosses(changes *wirev1.Changes) {
+	for _, device := range s.devices.Values() {
+		if device.isWatching && controllers.MayRevoke(changes, controllers.ContainsID(changes.Identities, device.identity.IdentityId), 0) {
+			device.mayHaveLostAccess = true
+		}
+	}
 }
 
 // announceSession reports a new grant, and a session, for which a device waits before it leaves a working router.
@@ -188,9 +205,11 @@ func (s *Server) Announce() {
 	if !concernsAll && welcome.ViewIndex <= s.announced.ViewIndex {
 		return
 	}
-	s.announced = welcome
+	catalogIndex := s.pool.FindCatalogIndex()
+	hasNewCatalog := catalogIndex > s.catalogIndex
+	s.announced, s.catalogIndex = welcome, catalogIndex
 	for _, device := range s.devices.Values() {
-		if concernsAll || device.isWatching {
+		if concernsAll || device.needsViewIndex(hasNewCatalog) {
 			device.sendWelcome(0, welcome)
 		}
 	}

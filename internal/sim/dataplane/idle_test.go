@@ -4,11 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wirrin-logistics/holdfast/internal/client/session"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -65,6 +71,43 @@ func TestIdleDeviceSendsFewPackets(t *testing.T) {
 			}
 			s.expectHostRequest(s.host, 100*time.Millisecond)
 		})
+	}
+}
+
+func TestIdleWatcherHearsOnlyOfEditsThatMayConcernIt(t *testing.T) {
+	const minuteCount = 5
+	s := newScript(t)
+	var listed []string
+	s.client.runStep(func(now clock.Instant) {
+		s.client.machine.Watch(now, func(list *session.ServiceList) {
+			listed = nil
+			for _, service := range list.Services {
+				listed = append(listed, service.Name+strings.Join(service.Addresses, ""))
+			}
+		})
+	})
+	s.commit(store.Put(&apiv1.Service{Name: "gamma", Attributes: []string{"blue"}}, newPolicy("blue", apiv1.Action_ACTION_DIAL, selectAny("blue"), selectAny("blue"))))
+	s.runFor(2 * protocol.DeviceKeepalive)
+	counter := s.countPackets(s.client)
+	for index := range minuteCount * 60 {
+		s.commit(store.Put(s.host.newIdentityWith(fmt.Sprint("shift-", index))))
+		s.runFor(time.Second)
+	}
+	if rate := float64(counter.packetCount) / minuteCount; rate > 12 {
+		t.Errorf("packets_per_minute=%.1f beside an edit of another identity every second, expected at most 12", rate)
+	}
+	for _, step := range []struct {
+		edit     proto.Message
+		entry    string
+		isListed bool
+	}{
+		{s.client.newIdentityWith("blue"), "gamma", true},
+		{&apiv1.Service{Name: "gamma", Attributes: []string{"blue"}, Addresses: []string{"example"}}, "gammaexample", true},
+		{s.client.newIdentity(false), "gammaexample", false},
+	} {
+		s.runFor(7 * time.Second)
+		s.commit(store.Put(step.edit))
+		s.waitUntil(fmt.Sprint("the list follows ", step.edit), 2*time.Second, func() bool { return slices.Contains(listed, step.entry) == step.isListed })
 	}
 }
 

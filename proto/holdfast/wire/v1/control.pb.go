@@ -1515,6 +1515,8 @@ type Status struct {
 	IsLeader bool `protobuf:"varint,31,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The last index at which some identity's ServiceView may have changed.
 	ViewIndex uint64 `protobuf:"varint,32,opt,name=view_index,json=viewIndex,proto3" json:"view_index,omitempty"`
+	// view_index without the edits of identities, each of which concerns one view. v0.4.1 sends none.
+	CatalogIndex *uint64 `protobuf:"varint,135,opt,name=catalog_index,json=catalogIndex,proto3,oneof" json:"catalog_index,omitempty"`
 	// Changes with the addresses of controllers and routers. Equal at controllers that know the same.
 	DirectoryDigest uint64 `protobuf:"fixed64,33,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
 	// When a ticket that is issued now expires, in cluster time.
@@ -1660,6 +1662,13 @@ func (x *Status) GetIsLeader() bool {
 func (x *Status) GetViewIndex() uint64 {
 	if x != nil {
 		return x.ViewIndex
+	}
+	return 0
+}
+
+func (x *Status) GetCatalogIndex() uint64 {
+	if x != nil && x.CatalogIndex != nil {
+		return *x.CatalogIndex
 	}
 	return 0
 }
@@ -6624,7 +6633,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fSubscription\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x1f\n" +
 	"\vservice_ids\x18\x02 \x03(\rR\n" +
-	"serviceIds\"\xdc\x06\n" +
+	"serviceIds\"\x99\a\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -6641,6 +6650,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x1f \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"view_index\x18  \x01(\x04R\tviewIndex\x12)\n" +
+	"\rcatalog_index\x18\x87\x01 \x01(\x04H\x00R\fcatalogIndex\x88\x01\x01\x12)\n" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
 	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12!\n" +
@@ -6649,7 +6659,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x04feed\x18\xa0\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\x04feed\x12\x1d\n" +
 	"\n" +
 	"slow_links\x18e \x03(\x06R\tslowLinks\x12!\n" +
-	"\froute_digest\x18d \x01(\x06R\vrouteDigestJ\x04\b\n" +
+	"\froute_digest\x18d \x01(\x06R\vrouteDigestB\x10\n" +
+	"\x0e_catalog_indexJ\x04\b\n" +
 	"\x10\v\"\x12\n" +
 	"\x10ReadIndexRequest\"I\n" +
 	"\x0eReadIndexReply\x12\x14\n" +
@@ -7387,6 +7398,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*ControllerMessage_Feed)(nil),
 		(*ControllerMessage_ReadIndex)(nil),
 	}
+	file_holdfast_wire_v1_control_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -611,6 +611,10 @@ func (m *Status) CloneVT() *Status {
 	r.KeySet = m.KeySet.CloneVT()
 	r.Feed = m.Feed.CloneVT()
 	r.RouteDigest = m.RouteDigest
+	if rhs := m.CatalogIndex; rhs != nil {
+		tmpVal := *rhs
+		r.CatalogIndex = &tmpVal
+	}
 	if rhs := m.SlowLinks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3802,6 +3806,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.CatalogIndex, that.CatalogIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	if !this.Feed.EqualVT(that.Feed) {
 		return false
@@ -8027,6 +8034,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.CatalogIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CatalogIndex))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.SlowLinks) > 0 {
 		for iNdEx := len(m.SlowLinks) - 1; iNdEx >= 0; iNdEx-- {
@@ -13788,6 +13802,9 @@ func (m *Status) SizeVT() (n int) {
 	if len(m.SlowLinks) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SlowLinks)*8)) + len(m.SlowLinks)*8
 	}
+	if m.CatalogIndex != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CatalogIndex))
+	}
 	if m.Feed != nil {
 		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -19202,6 +19219,26 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowLinks", wireType)
 			}
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CatalogIndex = &v
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)

@@ -627,7 +627,7 @@ type Ping struct {
 	KeepaliveMs uint32 `protobuf:"varint,1,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
 	// The device's release, in its first Ping.
 	Version string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	// Asks for a Welcome, at most once a second, whenever view_index rises.
+	// Asks for a Welcome, at most once a second, whenever view_index rises. An idle device gets none for an edit of another identity.
 	Watch bool `protobuf:"varint,3,opt,name=watch,proto3" json:"watch,omitempty"`
 	// The pki.RootID of the certificate in the device's identity file, or 0 if the router knows it.
 	SavedRootId   uint64 `protobuf:"fixed64,70,opt,name=saved_root_id,json=savedRootId,proto3" json:"saved_root_id,omitempty"`
