@@ -1,0 +1,81 @@
+# Streams that outlast sleep, and devices that stay quiet
+
+## The problems
+
+A network engineer's trial found that an idle connection survived 15 s of sleep and was reset after 35 s, where plain TCP survived 180 s.
+An idle `tunnel` exchanged 54 packets a minute, and 234 with `host` beside it.
+
+## Who watches a suspended stream?
+
+Keeping the stream is one longer deadline. The hard part is revocation: the ingress has forgotten the circuit, and the egress forgets an access after 60 s without a frame.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the circuit at the ingress | State at routers and controllers for every sleeping device, and the ingress may be the node that failed. |
+| Go on auditing through the old association | Needs a path to an ingress that may be gone. The access names that ingress, so its deletion, or the loss of one `use_router` policy, would hide a later denial. Its entry is shared with the client's live circuits, and holds one incarnation. |
+| Check only at the resumption | No data passes, but the server would keep a revoked person's session, with its locks and its running commands, for an hour. |
+| **An audit for the egress alone, with ingress 0** | `policy.Check` already treats a zero field as no part of the question. The egress changed by six lines, and there is no new message. |
+
+All eight kinds of definite revocation end the stream within 2 s, also after the ingress has died or both egresses have restarted.
+The first version missed one case: a host whose *own* permission was withdrawn while it slept has no router to ask. A denied bind now takes the extension away.
+
+Memory: a send buffer is already bounded by its window, so a server that writes to a sleeping client just blocks. But a thousand sleeping downloads would hold the whole budget for an hour, and leave live streams 1 KiB each.
+Refusing new suspensions at a limit would let a crashing client's dead streams displace its live ones, and charging each stream what it *could* buffer (48 KiB) allows only 2,700.
+So a sweep charges what they hold, and cuts the largest back to the default timeout. No stream ends sooner than it did before.
+
+## Noticing a wake
+
+After a suspend the monotonic clock has not moved, so no timer is due, and after a change of address no socket reports anything. A device with one or two routers then waited for the 8 s that suit a paused router.
+
+| Option | Cost |
+|---|---|
+| Poll the boot clock twice a second | Two wake-ups a second, for ever. Kept for systems other than Linux. |
+| `TFD_TIMER_CANCEL_ON_SET` | No wake-up, but it misses SIGSTOP and a frozen cgroup, and a test would have to step the machine's clock. |
+| Every driver's timer on the boot clock | A descriptor for each client, and every timeout would fire at the wake. |
+| **One timerfd on `CLOCK_BOOTTIME` for the process, every 4 s** | It expires at the end of any longer suspend, and does not end one. |
+
+Closing every connection at each wake would be one rule, but it ends an intact circuit that could not resume in an outage. So a connection that the router still holds gets one ping.
+Sleeps under 8 s are ignored, or a process that is short of CPU would answer lateness with handshakes.
+
+| Simulated, 52 ms to the router: from the wake to the host's data | |
+|---|---|
+| 12 s, new address | 560 ms |
+| 35 s | 255 ms |
+| 25 minutes, token expired | 310 ms |
+| No sleep, but no network for 35 s or 25 minutes | 0.8 to 6 s: nothing reports the network's return, so the backoff of SYNs counts |
+
+With real processes, SIGSTOP for 40 s, a new address, an expired token and three of five controllers killed, three ssh sessions had answered after 88 to 463 ms in nine runs on an overloaded machine.
+Two other things were needed: idle streams used to resume in the background class, and a stream counted its own pause as its peer's silence.
+
+## Fewer packets
+
+One ping is three packets, and a device has two connections. So 12 a minute, with the logins, leaves one ping in about 45 s. 55 s fits under the 60 s of common proxies and load balancers.
+
+- **Pings without an answer** are two packets, so they would allow 35 s. But then only TCP's own timeout finds a dead router, and an addressable host would be unreachable for minutes.
+- **Dropping the standby** halves the count, and gives up the failover without a controller.
+- **The egress's probe** every 2 s was half of a host's packets. Nobody chooses among addressable hosts, so an idle one gets none.
+- **Aligning the two connections' pings** changes no count, and halves the wake-ups of the radio.
+- A login used to need a beacon of at most 13 s, and so an extra ping. Controllers accept two minutes, and the device now uses 58 s.
+
+PACKETS
+
+The cost is that a failure stays unnoticed for longer. The ping that announces the shorter keepalive at the next dial therefore starts the failure detector, on the standby too:
+
+| Simulated time to the first reply, after a silent failure | Device with a stream, right after it | Idle device, right after it | Idle, 20 s later |
+|---|---|---|---|
+| Ingress, LAN | 235 ms | 235 ms | 155 ms |
+| Ingress, 42 ms away | 490 ms | 485 ms | 360 ms |
+| Ingress and standby, LAN | 300 ms | 300 ms | 120 ms |
+| Both, 42 ms away | 735 ms | 735 ms | 610 ms |
+
+So no dial is slower than the slowest before, but more dials meet a dead router: those of 63 s in place of 18 s. Exclusive early data waits for one answer from an ingress that has been silent for 10 s, so unknown outcomes do not grow.
+
+A NAT with a shorter timeout would make a host unreachable half of the time, where the old pings kept it open. The device halves its interval after two idle connections in a row have failed while their router was reachable.
+One failure was not enough evidence: each change of address looks the same.
+
+## Two tests that depended on their seeds
+
+- `TestRoutersThatStallTogetherMoveNoClient` failed in 4 to 12 of 150 seeds. The device tested the standby with one ping, ignored how late the answer was, and trusted the standby's own verdict, for which an idle router has too few timers.
+  Three pings at 0 to 100 ms left 2 of 400: one because a router that said that it was late had its delay excused, and one device that left after the stalls had ended, during its own hold time.
+  With those fixed, 1 of 340 devices still moved, because a gap of about 0 or 100 ms meets the same phase of a CPU quota. Gaps of 25 to 75 ms left none. A move takes about as long as before, because its random delay is shorter.
+- `TestSiteWithoutControllerServesNewClient` failed in 18 of 80. A router indexed its own listeners at the first heartbeat after it had lost its controllers, and refused a dial before that. It now builds the index when it needs it: 0 of 80.
