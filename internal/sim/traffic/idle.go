@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -33,6 +35,8 @@ type idleCircuit struct {
 	// stream is nil unless a stream of connects opened the circuit.
 	stream         *scenario.ConnectStream
 	start, closeAt time.Duration
+	// isReset lets a sweep pass the circuit without its device's lock. holdCircuit sets the pointer.
+	isReset *atomic.Bool
 }
 
 // closeSchedule holds idle circuits by the tick at which they close, so that
@@ -84,7 +88,7 @@ func (s *closeSchedule) takeLost() (lost []idleCircuit) {
 			continue
 		}
 		bucket = slices.DeleteFunc(bucket, func(circuit idleCircuit) bool {
-			isLost := circuit.conn.Err() != nil
+			isLost := circuit.isReset.Load()
 			if isLost {
 				lost = append(lost, circuit)
 			}
@@ -100,6 +104,9 @@ func (s *closeSchedule) takeLost() (lost []idleCircuit) {
 // holdCircuit takes over the circuit and the acquisition of its device.
 func (d *Devices) holdCircuit(circuit idleCircuit) {
 	d.child.AddProgress(process.Progress{CircuitChange: 1})
+	flag := new(atomic.Bool)
+	circuit.isReset = flag
+	sdkhook.GetEndpointConn(circuit.conn).Watch(func(_ *transport.Batch, isReset bool) { flag.Store(isReset) })
 	if !d.idle.add(circuit) {
 		d.closeCircuit(circuit)
 	}
