@@ -53,7 +53,7 @@ func (s *splitter) routeFrame(now clock.Instant, batch *Batch, flow protocol.Flo
 	isLarge := size > maxSparseSize && !frame.isReliable
 	bulk := s.bulk.Load()
 	if bulk == nil {
-		if isLarge && s.trigger.recordFrame(now, size, &s.main.window.limit.delayMeter) {
+		if isLarge && s.trigger.recordFrame(now, size, &s.main.window) {
 			s.requestBulk(batch)
 		}
 		return false, nil

@@ -405,14 +405,16 @@ func TestOnlyBulkOnALossyLineTriggersASplit(t *testing.T) {
 		{"1% loss retries with backoff", 70 * time.Millisecond, 6 * time.Millisecond, 8, 5},
 		{"rare loss", 70 * time.Millisecond, 6 * time.Millisecond, 200, 0},
 		{"short line", time.Millisecond, 6 * time.Millisecond, 8, 0},
-		{"occasional large frame", 70 * time.Millisecond, 5 * time.Second, 1, 0},
+		{"128 kbit/s", 70 * time.Millisecond, time.Second, 1, 0},
+		{"512 kbit/s", 70 * time.Millisecond, 250 * time.Millisecond, 1, 5},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			var trigger splitTrigger
-			meter, attemptCount := delayMeter{baseRoundTrip: testCase.roundTrip}, 0
+			hop, attemptCount := window{limit: newInFlightLimit(testCase.roundTrip)}, 0
 			for index := range int(time.Minute / testCase.frameInterval) {
-				meter.kernel.retransmissionCount = uint32(1000 + index/testCase.framesPerLoss)
-				if trigger.recordFrame(clock.Instant(1).Add(time.Duration(index)*testCase.frameInterval), largeFrameSize, &meter) {
+				hop.acknowledged += largeFrameSize
+				hop.limit.kernel.retransmissionCount = uint32(1000 + index/testCase.framesPerLoss)
+				if trigger.recordFrame(clock.Instant(1).Add(time.Duration(index)*testCase.frameInterval), largeFrameSize, &hop) {
 					attemptCount++
 				}
 			}
