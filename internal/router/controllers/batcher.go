@@ -39,8 +39,8 @@ type BatchOptions[Item comparable] struct {
 	HandleReply func(now clock.Instant, items []Item, request *wirev1.RouterMessage, reply *wirev1.ControllerMessage) (index uint64)
 	// HandleAllows, if set, is as in Call.
 	HandleAllows func(now clock.Instant, items []Item, reply *wirev1.ControllerMessage)
-	// IsOvertaken, if set, reports whether news that arrived since requestedAt contradicts the answer for item.
-	IsOvertaken func(item Item, requestedAt clock.Instant) bool
+	// ReapplyNews, if set, applies to the answer for item the news that arrived since requestedAt, and reports whether only a new answer can.
+	ReapplyNews func(item Item, now, requestedAt clock.Instant) (isOvertaken bool)
 	// IsIncomplete, if set, reports whether a controller that hears other routers should be asked about item too.
 	IsIncomplete func(item Item) bool
 }
@@ -215,7 +215,7 @@ func (b *Batcher[Item]) requeueItems(now, requestedAt clock.Instant, items []Ite
 	for _, item := range items {
 		switch {
 		case !b.IsLive(item):
-		case index == 0, b.IsOvertaken != nil && b.IsOvertaken(item, requestedAt):
+		case index == 0, b.ReapplyNews != nil && b.ReapplyNews(item, now, requestedAt):
 			b.Add(item, now)
 		case b.pool.IsOutdatedAnswer(index):
 			b.Defer(item)

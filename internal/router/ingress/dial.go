@@ -136,7 +136,7 @@ func (c *ticketCache) storeDialReply(now, requestedAt clock.Instant, request *wi
 	unlisted := indexRecords(append(reply.HeldRecords, deriveHeldRecords(request.Held, reply.Verdicts)...))
 	stored.store(now, &ticketAnswer{Ticket: reply.Ticket, index: reply.Index, unlisted: unlisted})
 	c.routes.store(now, reply.Routes, false)
-	if stored.isOvertaken(requestedAt) {
+	if stored.reapplyNews(now, requestedAt) {
 		c.refreshes.Add(stored, now)
 	}
 	return stored

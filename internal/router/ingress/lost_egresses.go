@@ -39,8 +39,7 @@ func (c *ticketCache) applyLostEgresses(now clock.Instant, lost []*wirev1.Router
 		c.losses[process] = now
 		for _, entry := range slices.Clone(c.routes.byRouter[ids.Router(each.RouterId)]) {
 			for _, user := range entry.users.Values() {
-				// No record announces the return of one host of an addressable service.
-				if user.isListed && user.service.host == "" && user.applyLostEgress(now, process) {
+				if user.isListed && user.service.isAnnounced() && user.applyLostEgress(now, process) {
 					affected.Set(user.service, user.service)
 				}
 			}
@@ -60,12 +59,19 @@ func (l *listener) applyLostEgress(now clock.Instant, process egressProcess) (ha
 		if held.record.EgressId != process.id || held.record.Incarnation != process.incarnation {
 			continue
 		}
-		if l.service.announcedAt = now; held.record.Liveness != discovery.Lost {
-			record := held.record.CloneVT()
-			record.Liveness = discovery.Lost
-			l.setRecord(now, index, record)
-			l.service.isRankOutdated, hasChanged = true, true
-		}
+		l.service.announcedAt = now
+		hasChanged = l.setLiveness(now, index, discovery.Lost) || hasChanged
 	}
 	return hasChanged
+}
+
+// setLiveness changes the record of the terminator with index, unless it has liveness.
+func (l *listener) setLiveness(now clock.Instant, index int, liveness wirev1.EgressLiveness) (hasChanged bool) {
+	if l.terminators[index].record.Liveness == liveness {
+		return false
+	}
+	record := l.terminators[index].record.CloneVT()
+	record.Liveness, l.service.isRankOutdated = liveness, true
+	l.setRecord(now, index, record)
+	return true
 }

@@ -153,11 +153,33 @@ func TestLostEgressRetainsListenersOfItsIncarnationUntilTheirRecordsReturn(t *te
 	}
 }
 
-func TestReplyThatLossOfEgressHasPassedIsAskedForAgain(t *testing.T) {
+func TestLivenessThatHasPassedReplyWinsWithoutNewRequest(t *testing.T) {
+	lost := newRecord(1, 1)
+	lost.Liveness = discovery.Lost
+	for name, testCase := range map[string]struct {
+		announce func(*ticketSource)
+		listed   *discovery.Record
+		isOnline bool
+	}{
+		"loss":            {func(s *ticketSource) { s.announceLostEgress(1) }, newRecord(1, 1), false},
+		"return and loss": {func(s *ticketSource) { s.announceRecords(newRecord(1, 1)); s.announceLostEgress(1) }, newRecord(1, 1), false},
+		"loss and return": {func(s *ticketSource) { s.announceLostEgress(1); s.announceRecords(newRecord(1, 1)) }, lost, true},
+	} {
+		s, _ := newIdleTicket(t)
+		s.resolveService()
+		testCase.announce(s)
+		if s.answerRequest(0, testCase.listed); len(s.requests) != 0 || slices.Contains(s.listOnline(), 1) != testCase.isOnline {
+			t.Errorf("%s: request_count=%d online=%v, expected no request and is_online=%t", name, len(s.requests), s.listOnline(), testCase.isOnline)
+		}
+	}
+}
+
+func TestSweepDoesNotRepeatPendingPrefetch(t *testing.T) {
 	s := newTicketSource(t)
-	s.resolveService()
-	s.announceLostEgress(1)
-	if s.answerRequest(0, newRecord(1, 1)); len(s.requests) != 1 {
+	s.ingress.tickets.retain(s.now, []uint32{1}, true)
+	s.runFor(time.Millisecond)
+	s.ingress.tickets.sweep(s.now)
+	if s.runFor(time.Millisecond); len(s.requests) != 1 {
 		t.Errorf("request_count=%d, expected 1", len(s.requests))
 	}
 }

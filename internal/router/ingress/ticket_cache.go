@@ -191,7 +191,7 @@ func newTicketCache(routes *routeTable) *ticketCache {
 	c.distancesUs, c.losses = map[uint32]uint32{}, egressLosses{}
 	c.refreshes = controllers.NewBatcher(c.pool, controllers.BatchOptions[*service]{
 		Need: controllers.NeedDial, MaxSize: maxTicketBatchSize, NewRequest: newTicketRequest, HandleReply: c.handleReply,
-		IsLive: func(cached *service) bool { return c.byID.Has(cached.ticketKey) }, IsOvertaken: (*service).isOvertaken, IsIncomplete: (*service).needsOtherOpinion,
+		IsLive: func(cached *service) bool { return c.byID.Has(cached.ticketKey) }, ReapplyNews: (*service).reapplyNews, IsIncomplete: (*service).needsOtherOpinion,
 	})
 	return c
 }
@@ -305,7 +305,9 @@ func (c *ticketCache) sweep(now clock.Instant) {
 	}
 	nowMs := c.readTimeMs()
 	_, nextExpiryMs := c.pool.Summarize()
-	c.refresh(now, now, c.byID.Select(func(cached *service) bool { return nowMs >= cached.refreshMs && nextExpiryMs >= cached.minNextExpiryMs }))
+	c.refresh(now, now, c.byID.Select(func(cached *service) bool {
+		return nowMs >= cached.refreshMs && nextExpiryMs >= cached.minNextExpiryMs && cached.pendingRequestCount == 0
+	}))
 }
 
 // HandleBind asks for a cached ticket that lacks a listener which has just bound at this router, before a controller announces it.

@@ -140,21 +140,45 @@ func (s *service) lacksNews(since clock.Instant) bool {
 	})
 }
 
-// isOvertaken reports whether the ticket, which was requested at requestedAt, may be older than the last
-// announcement. A status can pass a reply, and no controller repeats an announcement.
-func (s *service) isOvertaken(requestedAt clock.Instant) bool {
-	// The liveness of an egress has no version.
+// reapplyNews follows an answer to a request from requestedAt. A status can pass a reply, and no controller repeats an announcement.
+// The liveness of an egress has no version, so what was announced meanwhile wins, as if the reply had come first. Asking again
+// would repeat for as long as late egresses come and go. It reports whether the ticket may lack anything else that was announced.
+func (s *service) reapplyNews(now, requestedAt clock.Instant) (isOvertaken bool) {
+	hasChanged, lacksRoute := false, false
+	for _, listed := range s.listeners {
+		for index, held := range listed.terminators {
+			if liveness := s.findAnnouncedLiveness(held.record, requestedAt); liveness != discovery.LivenessUnknown && listed.setLiveness(now, index, liveness) {
+				hasChanged, lacksRoute = true, lacksRoute || liveness == discovery.Live && !listed.isOffered()
+			}
+		}
+	}
+	if hasChanged && s.reviewTicket(now, lacksRoute, false) {
+		return true
+	}
 	isContradicted := func(each receivedRecord) bool {
 		held, index := s.findHeld(each.Record)
-		return each.receivedAt > requestedAt && held != nil && discovery.IsOffline(each.Record) != discovery.IsOffline(held.terminators[index].record)
+		if each.receivedAt <= requestedAt || held == nil || s.cache.losses.isLostSince(each.Record, each.receivedAt) {
+			return false
+		}
+		return discovery.IsOffline(each.Record) != discovery.IsOffline(held.terminators[index].record)
 	}
-	hasLostEgress := func(listed *listener) bool {
-		return slices.ContainsFunc(listed.terminators, func(held terminator) bool {
-			return !discovery.IsOffline(held.record) && s.cache.losses.isLostSince(held.record, requestedAt+1)
-		})
-	}
-	return s.overflowedAt > requestedAt || s.lacksNews(requestedAt) || slices.ContainsFunc(s.news, isContradicted) || slices.ContainsFunc(s.listeners, hasLostEgress)
+	return s.overflowedAt > requestedAt || s.lacksNews(requestedAt) || slices.ContainsFunc(s.news, isContradicted)
 }
+
+// findAnnouncedLiveness returns the last that was announced after since for the incarnation of record's egress, or discovery.LivenessUnknown.
+func (s *service) findAnnouncedLiveness(record *discovery.Record, since clock.Instant) wirev1.EgressLiveness {
+	liveness, announcedAt := discovery.LivenessUnknown, since+1
+	if index := s.findNews(record); index >= 0 && s.news[index].receivedAt > since && s.news[index].Incarnation == record.Incarnation {
+		liveness, announcedAt = s.news[index].Liveness, s.news[index].receivedAt
+	}
+	if s.isAnnounced() && s.cache.losses.isLostSince(record, announcedAt) {
+		return discovery.Lost
+	}
+	return liveness
+}
+
+// isAnnounced is false for one host of an addressable service, whose return no record would announce.
+func (s *service) isAnnounced() bool { return s.host == "" }
 
 // countCompetitive returns the number of listeners that take dials, and that no omitted one is known to outrank.
 func (s *service) countCompetitive() (count int) {
@@ -194,7 +218,7 @@ func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (
 	return hasNews, hasWithdrawal
 }
 
-// isPrefetching reports whether the request for the first ticket is unanswered. isOvertaken then decides whether to ask again.
+// isPrefetching reports whether the request for the first ticket is unanswered. reapplyNews then decides whether to ask again.
 func (s *service) isPrefetching() bool { return s.index == 0 && s.pendingRequestCount > 0 }
 
 // applyPresence asks at once for a ticket that cannot be offered as it is, and for a few that lack a listener.

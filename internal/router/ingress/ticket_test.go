@@ -166,10 +166,7 @@ func TestLateReplyDoesNotUndoAnnouncedLossOfEgress(t *testing.T) {
 	lost := newRecord(1, 1)
 	lost.IsUnheard, lost.Liveness = true, discovery.Lost
 	s.announceRecords(lost)
-	if s.answerRequest(0, newRecord(1, 1)); len(s.requests) != 1 {
-		t.Fatalf("request_count=%d after an outdated ticket, expected 1", len(s.requests))
-	}
-	if s.answerRequest(0, lost); len(s.listOnline()) != 0 || len(s.requests) != 0 {
+	if s.answerRequest(0, newRecord(1, 1)); len(s.listOnline()) != 0 || len(s.requests) != 0 {
 		t.Errorf("online=%v request_count=%d, expected neither", s.listOnline(), len(s.requests))
 	}
 }
