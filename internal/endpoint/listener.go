@@ -115,7 +115,8 @@ func (e *Endpoint) Listen(config ListenerConfig) *Listener {
 	listener.sweepTimer.Fire = listener.sweep
 	if e.scheduler == nil {
 		scheduler := overload.NewScheduler(overload.Config{
-			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), MinTurnLength: overload.MinOpenTurnLength, AfterInput: e.config.AfterInput,
+			MinRate: overload.MinOpenRate,
+			Node:    fmt.Sprintf("host %q", e.config.Credentials().Name), MinTurnLength: overload.MinOpenTurnLength, AfterInput: e.config.AfterInput,
 		})
 		e.attributeLosses, e.attributeTimer.Fire = map[ids.Identity]attributeLoss{}, e.sweepAttributes
 		e.scheduler, e.firstBinding = &scheduler, listener.binding

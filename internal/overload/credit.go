@@ -167,7 +167,7 @@ func (c *Credit) TakeLoad(now clock.Instant) *wirev1.Load {
 	// The rates within a stall say nothing about the capacity.
 	isStalled := c.unansweredCount > 0 && c.progress.advancedAt <= c.level.updatedAt
 	if !isStalled || now.Sub(c.level.updatedAt) >= idleDuration {
-		c.updateLevel(now)
+		c.updateLevel(now, 0)
 	}
 	return c.level.Load()
 }

@@ -49,6 +49,8 @@ type Level struct {
 	interval, obeyedInterval time.Duration
 	// capacity is the rate at which tasks start while some wait, in tasks a second. Without a level it is their recent rate.
 	capacity float64
+	// minCapacity is Config.MinRate.
+	minCapacity float64
 	// arrivalCount and startCount count the tasks since updatedAt.
 	arrivalCount, startCount int
 	// sourceCounts holds each source's part of arrivalCount.
@@ -95,7 +97,7 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	if elapsed < updateInterval {
 		return
 	}
-	startRate := float64(max(l.startCount, 1)) / elapsed.Seconds()
+	startRate := max(float64(max(l.startCount, 1))/elapsed.Seconds(), l.minCapacity)
 	// The first estimate gives each waiting source an equal share. A stall would make it too long, so it counts the rate before the stall.
 	estimate := min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/max(l.capacity, startRate)), SourceTimeout/2)
 	switch idle := now.Sub(l.queuedAt); {

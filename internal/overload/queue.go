@@ -7,7 +7,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/container/fairqueue"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
@@ -133,17 +132,12 @@ func (q *queue) newRefusal(format string, arguments ...any) error {
 // measureDelay returns the wait of the oldest recent task.
 func (q *queue) measureDelay() time.Duration { return q.recent.Delay(q.progress.now) }
 
-func (q *queue) updateLevel(now clock.Instant) {
-	backlog := Backlog{Delay: q.measureDelay(), Length: q.countTasks(), KeyCount: max(q.recent.KeyCount(), q.late.KeyCount())}
+// updateLevel counts no backlog for coveredCount tasks.
+func (q *queue) updateLevel(now clock.Instant, coveredCount int) {
+	backlog := Backlog{Delay: q.measureDelay(), Length: max(0, q.countTasks()-coveredCount), KeyCount: max(q.recent.KeyCount(), q.late.KeyCount())}
 	if q.late.Len() > 0 {
 		// New work does not wait for the late tasks, so Delay only says that there is a backlog.
 		backlog.Delay = max(backlog.Delay, 2*targetDelay)
 	}
 	q.level.Update(now, backlog)
-}
-
-// TakeLoad returns what to tell a peer that starts new work, or nil. The result must not be modified.
-func (q *queue) TakeLoad(now clock.Instant) *wirev1.Load {
-	q.updateLevel(now)
-	return q.level.Load()
 }

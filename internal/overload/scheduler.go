@@ -23,6 +23,8 @@ const (
 	// MinOpenTurnLength keeps established streams from starving opens. maxTurnGrowth bounds a turn, as a multiple of the least.
 	MinOpenTurnLength = 8
 	maxTurnGrowth     = 32
+	// MinOpenRate is Config.MinRate for opens: about 1% of a core at a router.
+	MinOpenRate = 80
 	// shedsPerStart refusals count as one task of a turn. A backlog that is shed at once stalls the input, and its sources repeat it at once.
 	shedsPerStart = 2
 )
@@ -40,6 +42,9 @@ type Config struct {
 	// If even the shortest turns miss it, a pass costs more than they do. A round may then take a quarter longer than such a pass, up to MaxRoundDuration.
 	// A turn does not shrink below the tasks that recently took half of that, since fewer would share each write.
 	RoundDuration, MaxRoundDuration time.Duration
+	// MinRate is a number of tasks a second that no machine is too slow for, or 0. If the rounds are too long for that rate, other
+	// programs have the processor, and refusals would free none of it. The turns then grow instead. See journal/starved-router.md.
+	MinRate float64
 	// AfterInput may be nil if input never waits. Every task then starts at once.
 	AfterInput AfterInput
 	// CountsStalls makes a stall of the process part of each wait. It is for tasks whose sources have a deadline.
@@ -77,7 +82,9 @@ func NewScheduler(config Config) Scheduler {
 	if config.CountsStalls {
 		maxGap = math.MaxInt64
 	}
-	return Scheduler{config: config, turnLength: config.MinTurnLength, queue: newQueue(config.Node, maxGap)}
+	created := Scheduler{config: config, turnLength: config.MinTurnLength, queue: newQueue(config.Node, maxGap)}
+	created.level.minCapacity = config.MinRate
+	return created
 }
 
 // TryStart reports whether the caller may start one task of key now. Otherwise it must call Enqueue.
@@ -113,16 +120,29 @@ func (s *Scheduler) Submit(now clock.Instant, task Task) {
 func (s *Scheduler) runTurn(now clock.Instant) {
 	s.maxDelay = s.TakeMaxDelay(now)
 	s.progress.advance(now)
-	s.updateLevel(now)
+	extraCount := s.countExtraStarts(now)
+	s.updateLevel(now, extraCount)
 	s.adjustTurnLength(now.Sub(s.turnEndedAt))
 	s.startedCount = s.turnLength
-	for count := range s.turnLength {
+	for count := range s.turnLength + extraCount {
 		if !s.startTask(now, shedsPerStart) {
-			s.startedCount = count
+			s.startedCount = max(0, count-extraCount)
 			return
 		}
 	}
 	s.endTurn(now)
+}
+
+// countExtraStarts returns what the present round adds to the next turn, for Config.MinRate.
+func (s *Scheduler) countExtraStarts(now clock.Instant) int {
+	stall := max(0, s.MeasureRound(now)-maxRoundGap)
+	return min(int(stall.Seconds()*s.config.MinRate), maxTurnGrowth*s.config.MinTurnLength)
+}
+
+// TakeLoad returns what to tell a peer that starts new work, or nil. The result must not be modified.
+func (s *Scheduler) TakeLoad(now clock.Instant) *wirev1.Load {
+	s.updateLevel(now, s.countExtraStarts(now))
+	return s.level.Load()
 }
 
 func (s *Scheduler) adjustTurnLength(round time.Duration) {

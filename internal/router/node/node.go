@@ -24,6 +24,7 @@ import (
 const (
 	// minHandshakeTurnLength is small, because a handshake and the resumptions that follow it cost as much as many opens.
 	minHandshakeTurnLength = 2
+	minHandshakeRate       = 10
 	// minResumptionTurnLength keeps up with those handshakes. A device's resumptions share a write only if they do not queue, and those that wait are repeated.
 	minResumptionTurnLength = 32
 	// A pass costs a read and a write for each busy connection, however few opens share them, so shorter rounds would only lower the capacity.
@@ -91,15 +92,15 @@ type Node struct {
 // New returns a Node with no connections, configured from options.State.
 func New(now clock.Instant, options Options) *Node {
 	n := &Node{Environment: machine.Environment{Settings: options.Settings}, handleConfig: options.HandleConfig, handleControllerAddresses: options.HandleControllerAddresses}
-	newScheduler := func(minTurnLength int, round time.Duration, countsStalls bool) overload.Scheduler {
+	newScheduler := func(minTurnLength int, minRate float64, round time.Duration, countsStalls bool) overload.Scheduler {
 		return overload.NewScheduler(overload.Config{
 			Node: fmt.Sprintf("router %q", options.Name), MinTurnLength: minTurnLength, RoundDuration: round, MaxRoundDuration: 3 * round,
-			AfterInput: options.AfterInput, CountsStalls: countsStalls,
+			MinRate: minRate, AfterInput: options.AfterInput, CountsStalls: countsStalls,
 		})
 	}
-	n.Scheduler = newScheduler(overload.MinOpenTurnLength, roundDuration, false)
-	n.IdleResumptions = newScheduler(minResumptionTurnLength, backgroundRoundDuration, true)
-	n.Handshakes = newScheduler(minHandshakeTurnLength, backgroundRoundDuration, true)
+	n.Scheduler = newScheduler(overload.MinOpenTurnLength, overload.MinOpenRate, roundDuration, false)
+	n.IdleResumptions = newScheduler(minResumptionTurnLength, 0, backgroundRoundDuration, true)
+	n.Handshakes = newScheduler(minHandshakeTurnLength, minHandshakeRate, backgroundRoundDuration, true)
 	environment := &n.Environment
 	n.Pool = controllers.NewPool(now, environment, options.State, handler{n})
 	n.Links = link.NewTable(environment, handler{n})

@@ -79,3 +79,19 @@ func (p *process) scheduleProcessor() {
 		p.events.Schedule(&p.cpu.timer, max(p.cpu.busyUntil, p.now))
 	}
 }
+
+// shareProcessor adds other work of passDuration to each pass over the process's input, until the result is called.
+func (p *process) shareProcessor(passDuration time.Duration) (stop func()) {
+	const frameCost = 20 * time.Microsecond
+	p.cpu.frameCost = frameCost
+	isStopped := false
+	var runOtherWork func()
+	runOtherWork = func() {
+		if !isStopped {
+			p.spendCPU(int(passDuration / frameCost))
+			p.schedule(passDuration-frameCost, func() { p.queueStep(runOtherWork) })
+		}
+	}
+	p.queueStep(runOtherWork)
+	return func() { isStopped = true }
+}
