@@ -36,7 +36,7 @@ Controllers measure different round trips, and must send the same plan: a router
 | Each edge router probes and chooses | Rejected. Transit routers would need the keys of all 40,000 edge routers, and routes list an egress's planned uplinks. |
 | The leader commits the nearest regions of each region | Chosen. The mesh already measures every pair. Without quorum nothing moves. |
 
-A proposal needs a saving of a fifth and 2 ms, twice in a row. A region whose neighbor is unreachable keeps it, so a fire moves no link and its end moves none back.
+A proposal needs a saving of a fifth and 2 ms, and two measurements in a row must yield one. At first they had to be equal, which regions at about the same distance might never allow. A region whose neighbor is unreachable keeps it, so a fire moves no link and its end moves none back.
 With three regions or fewer nothing is ever written. In the test, ten regions lie on a line, and no uplink goes beyond the two nearest.
 
 The routers of one site still hash their uplinks separately. Equal uplinks would save a hop between them, and would make both lose the same links at once.

@@ -133,7 +133,8 @@ func (g *Gateway) auditRemovedRouters(now clock.Instant) {
 	if previous == nil || previous.Version(apiv1.Kind_KIND_ROUTER) == current.Version(apiv1.Kind_KIND_ROUTER) {
 		return
 	}
-	for router := range previous.Routers() {
+	before, after := previous.Topology(), current.Topology()
+	for router := range before.Routers.NotSharedWith(&after.Routers) {
 		id := ids.Router(router.Id)
 		if len(router.PublicKey) > 0 && !bytes.Equal(router.PublicKey, current.Router(id).GetPublicKey()) && !g.wasHeardAtLastTick(id, now) {
 			g.options.Audit(AuditEvent{

@@ -114,8 +114,9 @@ type Gateway struct {
 	// extraSweeperCount is the number of goroutines that help a sweep of every record. It is 0 before Start.
 	extraSweeperCount int
 	staleConfigs      staleConfigs
-	// proposedNeighbors belongs to BuildNeighborUpdate.
-	proposedNeighbors []*apiv1.RegionNeighbors
+	// records belongs to BuildRecordBatch, and hasProposedNeighbors to BuildNeighborUpdate.
+	records              store.RecordIndex
+	hasProposedNeighbors bool
 	// wasLeader and nextUrgentLossAt belong to announceChanges.
 	wasLeader        bool
 	nextUrgentLossAt clock.Instant

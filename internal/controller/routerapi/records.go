@@ -19,7 +19,7 @@ type recordOwner struct {
 }
 
 // BuildRecordBatch returns a transaction that commits up to limit provisional terminators. At the
-// limit for one host, a record takes the slot of one that is withdrawn.
+// limit for one host, a record takes the slot of one that is withdrawn. Calls must not overlap.
 func (g *Gateway) BuildRecordBatch(limit int) *apiv1.Transaction {
 	state := g.ReadState()
 	transaction, terminators := &apiv1.Transaction{}, g.network.ListProvisionalServices(&state)
@@ -60,13 +60,13 @@ func (g *Gateway) countRecords(announced []routing.TerminatorStatus) (counts map
 		isCovered[status.Service] = true
 	}
 	counts, withdrawn = map[recordOwner]int{}, map[recordOwner][]string{}
-	for record := range g.options.Store.Current().TerminatorRecords() {
-		owner := recordOwner{ids.Service(record.ServiceId), ids.Identity(record.HostId)}
-		if !isCovered[owner.service] {
-			continue
-		}
-		if counts[owner]++; !isAnnounced[record.Name] && g.findConnection(ids.Router(record.RouterId)) != nil {
-			withdrawn[owner] = append(withdrawn[owner], record.Name)
+	g.records.Update(g.options.Store.Current())
+	for service := range isCovered {
+		for _, record := range g.records.ListRecords(service) {
+			owner := recordOwner{service, ids.Identity(record.HostId)}
+			if counts[owner]++; !isAnnounced[record.Name] && g.findConnection(ids.Router(record.RouterId)) != nil {
+				withdrawn[owner] = append(withdrawn[owner], record.Name)
+			}
 		}
 	}
 	return counts, withdrawn

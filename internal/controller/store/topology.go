@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -38,4 +39,30 @@ type Topology struct {
 // Topology returns the tables by ID.
 func (s *Snapshot) Topology() Topology {
 	return Topology{s.routers.rows, s.terminators.rows, s.services.rows}
+}
+
+// RecordIndex finds the terminator records of a service. The zero value is empty. It is not safe for concurrent use.
+type RecordIndex struct {
+	records   persistent.Vector[*apiv1.TerminatorRecord]
+	byService persistent.MultiMap
+}
+
+// Update makes x describe snapshot, at a cost in proportion to the edits since the previous one.
+func (x *RecordIndex) Update(snapshot *Snapshot) {
+	owner := persistent.NewOwner()
+	for record := range x.records.NotSharedWith(&snapshot.records.rows) {
+		x.byService.Remove(owner, record.ServiceId, record.Id)
+	}
+	for record := range snapshot.records.rows.NotSharedWith(&x.records) {
+		x.byService.Add(owner, record.ServiceId, record.Id)
+	}
+	x.records = snapshot.records.rows
+}
+
+// ListRecords returns those of service, the oldest first.
+func (x *RecordIndex) ListRecords(service ids.Service) (records []*apiv1.TerminatorRecord) {
+	for _, id := range x.byService.Get(uint32(service)) {
+		records = append(records, x.records.Get(id))
+	}
+	return records
 }
