@@ -22,7 +22,7 @@ An unprivileged process needs `bbr` in `net.ipv4.tcp_allowed_congestion_control`
 With BBR the download kept its rate, and an echo beside it took 250 ms on a line of 70 ms: at 1% loss a packet of the download is missing nearly all of the time, and everything waits behind it.
 QUIC was measured before and refused: quic-go has only Reno, and carried 2.6 of 20 Mbit/s there.
 
-All figures are from `bench link --rate 20 --round-trip 70ms`, with the layout `device` unless stated, on a shared machine with a load average near 100. Old and new ran side by side for 30 to 50 s. Each cell lists every run in which the idle echo was within 3 ms of the quiet one's.
+All figures are from `bench link --rate 20 --round-trip 70ms`, with the layout `device` unless stated, on a shared machine with a load average near 100. Runs took 30 to 50 s, most with old and new side by side and at raised priority. Runs beside too many others were discarded in both versions, and their range follows the table.
 
 | Beside a download, p50/p99 in ms | Before | After | Mbit/s: direct TCP; before; after |
 |---|---|---|---|
@@ -39,7 +39,7 @@ All figures are from `bench link --rate 20 --round-trip 70ms`, with the layout `
 | No loss, `site`, 64 streams | 85/352 | 84/279 | 19.3; 18.2; 18.2 |
 | No loss, 200 Mbit/s and 10 ms | 25 to 30 | 26 to 30 | 193; 190.5; 190.3 |
 
-While the processes waited for their CPU, the same case gave 89/315 and 90/369 at 14 to 16 Mbit/s, and under worse starvation 8 Mbit/s in both versions.
+While the processes waited for their CPU, the first two cases gave 83 to 104 ms and a p99 of 212 to 487 at 13 to 17.6 Mbit/s, and under worse starvation 170/450 at 5 to 8 Mbit/s. The old version lost as much goodput then.
 
 | One echo each 300 ms and nothing else, p99 of 400 or 600 | Before | After | Segments sent again: before; after |
 |---|---|---|---|
