@@ -6,7 +6,7 @@ PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
 BIN := $(CURDIR)/bin
 
-.PHONY: build lib packages cross demo test test-all test-wine test-kubernetes test-bindings lint lint-bindings generate
+.PHONY: build lib packages cross demo test test-all test-wine test-android test-kubernetes test-bindings lint lint-bindings generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -56,6 +56,11 @@ test-all: build
 # Runs the Windows executable. It needs the Debian packages wine, wine64 and binutils-mingw-w64-x86-64.
 test-wine:
 	go test -count 1 -run '^TestWindowsExecutable$$' ./test/e2e -wine
+
+# Runs the Android executable. It needs root, and the Debian packages qemu-user and libc6-arm64-cross.
+test-android:
+	CGO_ENABLED=0 GOOS=android GOARCH=arm64 go build -trimpath -o bin/android/holdfast ./cmd/holdfast
+	HOLDFAST_ANDROID_BINARY="$(BIN)/android/holdfast" go test -count 1 -run '^TestAndroidExecutable' ./test/e2e
 
 # Installs the Helm chart. KUBERNETES_BIN is a directory with etcd, kube-apiserver, kubectl and helm.
 test-kubernetes:
