@@ -29,6 +29,8 @@ const (
 	unreachableGrace = 2 * time.Second
 	// silenceLimit is how long a flow sends without a reply before it doubts a server that has replied, and resolves its name again.
 	silenceLimit = 10 * time.Second
+	// promptReplyDelay is negligible beside replyTimeout.
+	promptReplyDelay = 100 * time.Millisecond
 )
 
 // datagramFlow relays the datagrams of one client. It stays with one address of its target
@@ -324,7 +326,9 @@ func (f *datagramFlow) tryRecordReply(socket net.Conn) bool {
 		return false
 	}
 	defer f.mutex.Unlock()
-	if socket != f.getSocket() || !f.tryKeepLease() {
+	// The datagram that a prompt reply answers has just extended the lease.
+	isPrompt := f.origin == nil && time.Since(f.unansweredSince) < promptReplyDelay
+	if socket != f.getSocket() || !isPrompt && !f.tryKeepLease() {
 		return false
 	}
 	f.markAnswered()

@@ -30,9 +30,11 @@ func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, route address.Ro
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
 	_ = socket.SetReadBuffer(socketBufferSize)
-	// The call for the other address family fails, and Windows has neither. The system then selects the source.
-	_ = ipv4.NewPacketConn(socket).SetControlMessage(ipv4.FlagDst, true)
-	_ = ipv6.NewPacketConn(socket).SetControlMessage(ipv6.FlagDst, true)
+	if local, _ := socket.LocalAddr().(*net.UDPAddr); local.IP.IsUnspecified() {
+		// The call for the other address family fails, and Windows has neither. The system then selects the source.
+		_ = ipv4.NewPacketConn(socket).SetControlMessage(ipv4.FlagDst, true)
+		_ = ipv6.NewPacketConn(socket).SetControlMessage(ipv6.FlagDst, true)
+	}
 	flows := &Flows{
 		Dial:      dial,
 		FindRoute: func(FlowKey) (address.Route, bool) { return route, true },
