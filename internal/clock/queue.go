@@ -60,6 +60,9 @@ func (q *Queue) Cancel(timer *Timer) {
 	timer.position = 0
 }
 
+// Len returns the number of scheduled timers.
+func (q *Queue) Len() int { return len(q.timers) }
+
 // Deadline returns the earliest deadline, or Never.
 func (q *Queue) Deadline() Instant {
 	if len(q.timers) == 0 {

@@ -55,6 +55,33 @@ func TestIdleStreamReleasesItsMachine(t *testing.T) {
 	}
 }
 
+func TestFewStreamsKeepCipherForDeferredAcknowledgment(t *testing.T) {
+	const streamCount = 2000
+	n := newNetwork(t, 1, Config{})
+	n.accept = func(_ clock.Instant, host *Stream) {
+		n.accepted = append(n.accepted, host)
+		n.schedule(0, func() { must(host.Write(n.now, []byte(n.readAll(host)))) })
+	}
+	for range streamCount {
+		n.dial(DialOptions{EarlyData: []byte("request")})
+		n.run(time.Millisecond)
+	}
+	n.run(time.Second)
+	waitingCount, cipherCount := 0, 0
+	for _, host := range n.accepted {
+		if host.HasDeadline() {
+			waitingCount++
+		}
+		evicted := host.key
+		if evicted.Evict(); evicted != host.key {
+			cipherCount++
+		}
+	}
+	if waitingCount != streamCount || cipherCount > 1024 {
+		t.Errorf("waiting_count=%d cipher_count=%d, expected %d and at most 1024", waitingCount, cipherCount, streamCount)
+	}
+}
+
 // Each case ends or removes everything, and no input or timer may do more than stepSize of that.
 func TestLongWorkProceedsInSteps(t *testing.T) {
 	const count = 3*stepSize + 1

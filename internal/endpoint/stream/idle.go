@@ -69,6 +69,13 @@ func (m *Machine) activate() {
 	}
 }
 
+// shouldReleaseWhileWaiting reports whether the stream is one of many that wait for long, such as for a deferred acknowledgment.
+// Among few it is cheaper to keep the cipher, since a close usually follows at once.
+func (m *Machine) shouldReleaseWhileWaiting(now, deadline clock.Instant) bool {
+	const manyTimers = 1024
+	return deadline.Sub(now) > maxLazyTimerDistance && m.account.Budget.Timers.Len() > manyTimers
+}
+
 // deactivateIfIdle releases the activity of a stream that is open in both directions, and holds and awaits nothing.
 func (m *Machine) deactivateIfIdle() {
 	s, r := &m.sender, &m.receiver

@@ -30,7 +30,7 @@ type Side interface {
 	LocalName() string
 	// GetPeerState returns what the stream shares with others. routes is nil before a host's first circuit.
 	GetPeerState() (account *Account, routes *Routes)
-	// HandleIdle reports that the stream awaits nothing and has no unread data.
+	// HandleIdle reports that the stream expects no segment soon.
 	HandleIdle()
 	Events
 }
@@ -417,9 +417,13 @@ func (m *Machine) flush(now clock.Instant) {
 	} else {
 		m.account.Budget.Timers.ScheduleBy(&m.timer, deadline)
 	}
-	if deadline == clock.Never && m.receiver.buffer.size() == 0 {
+	switch {
+	case m.receiver.buffer.size() > 0:
+	case deadline == clock.Never:
 		m.Side.HandleIdle()
 		m.deactivateIfIdle()
+	case m.shouldReleaseWhileWaiting(now, deadline):
+		m.Side.HandleIdle()
 	}
 }
 
