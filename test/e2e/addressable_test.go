@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 // addressableManifest lets the identity scanner reach two of three handhelds, of which the third never starts.
@@ -16,7 +18,7 @@ const addressableManifest = `
 {"kind": "Identity", "name": "handheld-1", "attributes": ["handheld"]}
 {"kind": "Identity", "name": "handheld-2", "attributes": ["handheld"]}
 {"kind": "Identity", "name": "handheld-3", "attributes": ["handheld"]}
-{"kind": "Service", "name": "status", "attributes": ["support"], "addressable": true, "ports": ["tcp/80"]}
+{"kind": "Service", "name": "status", "attributes": ["support"], "addressable": true, "ports": ["tcp/80", "udp/80"]}
 {"kind": "Service", "name": "ssh", "attributes": ["support"], "addressable": true, "ports": ["tcp/22"]}
 {"kind": "Service", "name": "labels", "attributes": ["support"], "addressable": true, "ports": ["tcp/9100"]}
 {"kind": "Policy", "name": "handhelds-bind", "action": "bind", "identities": {"any_of": ["handheld"]}, "services": {"any_of": ["support"]}}
@@ -63,7 +65,10 @@ func TestCommandsReachNamedHostsWithoutQuorum(t *testing.T) {
 		requireExit(exitInvalidArgument).requireOutput("cannot serve the addressable service")
 	c.waitForVoters(len(c.Controllers))
 	killNodes(c.Controllers[:3]...)
-	c.startStatusHost("handheld-1", "--router", "edge-2")
+	datagramServer, err := net.ListenPacket("udp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer datagramServer.Close()
+	c.startStatusHost("handheld-1", "--router", "edge-2", "--target", "udp://"+datagramServer.LocalAddr().String())
 	// This process hosts and dials.
 	peerAddress := c.startListener("handheld-2", "proxy", "--service", "status", "--host", "handheld-1", "--serve", "status="+startNameServer(t, "handheld-2"))
 	socksAddress, httpAddress := c.startListener("scanner", "proxy", "--socks5", "--router", "edge-1"), c.startListener("scanner", "proxy", "--http")
@@ -79,6 +84,17 @@ func TestCommandsReachNamedHostsWithoutQuorum(t *testing.T) {
 		c.runAs("scanner", "ping", "-c", "1", name+".status.holdfast.internal").requireExit(0)
 	}
 	requireNoError(t, checkAnsweringHost(t, "handheld-1", "http://"+peerAddress))
+	datagramAddress := c.ports.NextAddress()
+	c.startBackground("proxy-udp", "proxy", "--identity", c.resolveIdentity("scanner"), "--service", "status", "--host", "handheld-1", "--listen", "udp://"+datagramAddress)
+	sender, err := net.Dial("udp", datagramAddress)
+	requireNoError(t, err)
+	defer sender.Close()
+	waitUntil(t, convergenceTimeout, "a datagram reaches handheld-1", func() error {
+		_, _ = io.WriteString(sender, "scan")
+		_ = datagramServer.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+		size, _, err := datagramServer.ReadFrom(make([]byte, 16))
+		return checkCondition(size == len("scan"), "size=%d error=%v", size, err)
+	})
 
 	for _, failure := range [][3]string{
 		{"scanner", "handheld-3", `NO_TERMINATOR: host "handheld-3" of service "status" is offline`},
