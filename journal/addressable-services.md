@@ -76,3 +76,8 @@ A dial by name takes one round trip to a controller and two to its host: up to 1
 
 The return of the data center saturates those four cores. The slowest connect then took 2.8 s in one run, and 3.1 s in the other, in which one starved ingress refused 10 ordinary dials with `OVERLOADED`.
 `data-center-fire.yaml`, which has one router at each site and 10% fewer connects, took 0.9 s in one run. A profile of the east's access routers shows sockets and TLS, and nothing of the hosts' tickets.
+
+## Early data
+
+One of 1,200 seeds sent early data on a ticket whose listener had been replaced, and ended in `OUTCOME_UNKNOWN` long after the last fault. With no announcements that is the normal state of a cached ticket.
+A dial to a named host therefore never carries exclusive data, and `DialHost` takes none. That costs one round trip.

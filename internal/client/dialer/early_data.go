@@ -54,7 +54,8 @@ func (d *dial) selectEarlyData(listener *offeredListener) []byte {
 		// The ingress does not announce the end of a suspicion.
 		t.offerState = offerOutdated
 	}
-	if t.dialer.selector.Ingress().IsSuspect() || !d.hasCurrentOffer() {
+	// Nobody tells the ingress that a named host has a new listener, so its offer is always in doubt.
+	if t.host != "" || t.dialer.selector.Ingress().IsSuspect() || !d.hasCurrentOffer() {
 		return nil
 	}
 	return d.EarlyData

@@ -70,7 +70,7 @@ func (t *target) failOpensIfOffline(now clock.Instant, err error) {
 		return
 	}
 	for _, c := range t.dialer.listChannels(t.dialer.selector.Ingress()) {
-		if d := c.dial; d != nil && d.target == t && d.isLeaving && !d.isCommitted() {
+		if d := c.dial; d != nil && d.target == t && d.isLeaving {
 			c.stream.Fail(now, err)
 		}
 	}
@@ -78,5 +78,5 @@ func (t *target) failOpensIfOffline(now clock.Instant, err error) {
 
 // needsNewLocation reports whether the dial should end its open, and ask where its named host is now.
 func (d *dial) needsNewLocation() bool {
-	return d.Host != "" && !d.isCommitted() && d.target.isGone(d.channel.remote.Binding)
+	return d.Host != "" && d.target.isGone(d.channel.remote.Binding)
 }

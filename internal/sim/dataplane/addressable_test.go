@@ -309,6 +309,38 @@ func TestDialFindsHostThatHasMovedSinceItsTicket(t *testing.T) {
 	s.expectHostRequest(s.host, 300*time.Millisecond)
 }
 
+func TestEarlyDataReachesHostThatHasRestartedSinceItsTicket(t *testing.T) {
+	s := newAddressableScript(t)
+	s.expectHostRequest(s.host, time.Second)
+	// The egresses tell only their recent ingresses of an exit.
+	s.runFor(accessLeakBound + time.Minute)
+	s.host.crash(stateExited)
+	s.host.checkpoint = nil
+	s.host.restart()
+	s.runFor(2 * time.Second)
+	if started := s.dialAndWait(s.client, nameHost(s.host, requestPattern)); started.dialError != nil {
+		t.Errorf("dial: %v", started.dialError)
+	}
+}
+
+// The routers still hold the listener from before the loss of power.
+func TestDialReachesIdleHostRightAfterItsReboot(t *testing.T) {
+	for _, hasTicket := range []bool{false, true} {
+		s := newAddressableScript(t)
+		if hasTicket {
+			s.expectHostRequest(s.host, time.Second)
+		}
+		s.runFor(2 * time.Minute)
+		s.host.crash(stateSilent)
+		s.host.checkpoint = nil
+		s.host.restart()
+		s.runFor(time.Second)
+		for range 8 {
+			s.expectHostRequest(s.host, time.Second)
+		}
+	}
+}
+
 func TestBindsAreNeitherAnnouncedNorLogged(t *testing.T) {
 	s := newAddressableScript(t)
 	s.expectHostRequest(s.hosts[0], time.Second)

@@ -17,6 +17,8 @@ const (
 	// rebindBound replaces it after a grant. It covers a denied device's backoff.
 	rebindBound = 40 * time.Second
 	leakBound   = time.Minute
+	// idleDeviceBound is how long a router may keep the listener of an idle, addressable host that has vanished.
+	idleDeviceBound = 90 * time.Second
 	// accessLeakBound is how long an egress may keep an allowed access that nothing uses.
 	accessLeakBound = 75 * time.Second
 )
@@ -150,16 +152,21 @@ func (w *world) checkLeaks() {
 			w.fail(invariantLeak, "%d hosts hold stream %d: is_client_open=%t", openCount, t.number, t.client.isOpen())
 		}
 	}
-	circuitCount, terminatorCount := 0, 0
+	circuitCount := 0
 	for _, r := range w.routers {
 		circuitCount += r.node.Ingress.Stats().CircuitCount
-		terminatorCount += r.node.Egress.TerminatorCount()
 		w.checkRecords(r)
 	}
 	if streamCount := len(w.listSurvivors()); circuitCount != streamCount {
 		w.fail(invariantLeak, "the ingresses hold %d circuits for %d streams", circuitCount, streamCount)
 	}
-	attachedCount, offeredCount := 0, 0
+	if w.addressableService != "" {
+		w.runFor(idleDeviceBound - leakBound)
+	}
+	terminatorCount, attachedCount, offeredCount := 0, 0, 0
+	for _, r := range w.routers {
+		terminatorCount += r.node.Egress.TerminatorCount()
+	}
 	for _, host := range w.hosts {
 		if host.listener == nil || len(host.listener.Routers()) != 2 {
 			w.fail(invariantRecovery, "%s is not bound through 2 routers", host.name)
