@@ -173,7 +173,7 @@ func measureCPU() time.Duration {
 
 func newBusyHost(b *testing.B, callerCount int) *busyHost {
 	h := &busyHost{testCluster: testCluster{now: clock.Instant(time.Hour), key: testKeys[0]}, answers: make(chan busyFrame, 1<<15)}
-	h.driver = driver.New(driver.Config{BeforeUnlock: func(lockedAt clock.Instant) {
+	h.driver = driver.New(driver.Config{IsEndpoint: true, BeforeUnlock: func(lockedAt clock.Instant) {
 		hold := clock.ReadProcessClock().Sub(lockedAt)
 		h.maxHold = max(h.maxHold, hold)
 		h.totalHold += hold
