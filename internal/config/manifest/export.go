@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,9 +25,14 @@ var unexportedFields = []string{"public_key", "exchange_key", "jwks", "draining"
 // selfEnrolledField is false in the document of an Object with has_fixed_attributes.
 const selfEnrolledField = "self_enrolled"
 
-// ambiguousScalar matches what a YAML 1.1 reader may take for a boolean, a number or
+var ambiguousWords = []string{"y", "n", "yes", "no", "on", "off", "true", "false", "null", "=", "<<"}
+
+// isAmbiguous reports whether a YAML 1.1 reader may take text for a boolean, a number or
 // a time. The library quotes only what YAML 1.2 would misread.
-var ambiguousScalar = regexp.MustCompile(`^(?i:y|n|yes|no|on|off|true|false|null|=|<<)$|^[-+.0-9]`)
+func isAmbiguous(text string) bool {
+	startsLikeNumber := strings.ContainsAny(text[:min(1, len(text))], "-+.0123456789")
+	return startsLikeNumber || slices.ContainsFunc(ambiguousWords, func(word string) bool { return strings.EqualFold(text, word) })
+}
 
 // WriteDocuments writes the objects that a Selection has chosen as YAML documents that Parse accepts.
 // Each starts with "---", so the outputs of several calls may be concatenated.
@@ -121,7 +125,7 @@ func encodeDocument(object *apiv1.Object) (*yaml.Node, error) {
 }
 
 // appendPlainDocument is writeYAML for a document of only plain words and lists of those, as most
-// identities are. The library takes ten times as long.
+// identities are. The library would take most of the time of an export.
 func appendPlainDocument(text []byte, document *yaml.Node) (_ []byte, isPlain bool) {
 	for pair := range slices.Chunk(document.Content, 2) {
 		text = append(append(text, pair[0].Value...), ": "...)
@@ -163,7 +167,7 @@ func writeYAML(writer io.Writer, node *yaml.Node) error {
 
 func encodeString(text string) *yaml.Node {
 	node := &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
-	if ambiguousScalar.MatchString(text) || strings.ContainsAny(text, "\n\ufffd") {
+	if isAmbiguous(text) || strings.ContainsAny(text, "\n\ufffd") {
 		node.Style = yaml.DoubleQuotedStyle
 	}
 	return node
