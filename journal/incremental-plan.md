@@ -42,6 +42,22 @@ detection of a silent controller, and was not tried.
 `/metrics` builds its families directly, because the registry describes, checks and sorts each series. `ListLinks` reads the immutable views, where it had made four map lookups for each link under the mutex.
 With those routers a scrape took 1.95 s and `cluster status` 2.8 s, against 7.3 and 16.5 s before that change and the next. What remains is `diagnosis.Topology`, which uses maps by router ID.
 
+With 100,000 services and 200,000 terminators, an idle controller used 0.04 core, a scrape took 0.84 s and `cluster status` 1.4 s. They had been 0.55 core, 4.0 s and 4.4 s in v0.4.1.
+Both still read every terminator once, which is half of their time. A cache for each service would be outdated by every revocation, so none was built.
+A new terminator made each controller read all records to count those of its host. `store.RecordIndex` now finds them by service.
+
+## Everything at once
+
+`bench largest` ran only on four cores that its generator and other work shared, so it says little about latency.
+
+| Size | Offered circuits a second | Controller | Result |
+|---|---|---|---|
+| 1/8, 2 cores | 9,375 | 1.25 cores, 1.1 GiB | Every circuit answered, p99 625 ms, with the generator itself 18 ms late |
+| 1/4 | 18,750 | 1.4 cores that it could get, 1.9 GiB | Overloaded: the generator was 1.5 s late |
+
+That extrapolates to 10 cores and 9 GiB at full size. The profile at 1/8 shows no serial step: logins take 20%, system calls 18%, circuit reports 10%, policy checks 9%, tickets 9%, statuses 8% and sweeps 4%.
+`bench dial --scale 0.03 --rate 15000` took 30.3 and 29.6 µs for each circuit before this work, and 30.7 and 29.0 after it.
+
 ## A storm of connections fed itself
 
 With 18,000 routers connecting to a starved controller, one run never settled. Readers waited for the network's mutex, so their connections looked silent, were closed, and connected again.

@@ -18,7 +18,8 @@ A failed export used to print nothing. Now it may have printed half, which `appl
 |---|---|---|
 | `get identities` | 30 s, 3.6 GiB | 9.9 s, 119 MiB |
 | `export`, with the library's encoder on every core | 74 s | 34 s, 72 s of CPU, 119 MiB |
-| `export`, writing plain documents directly | | EXPORTED |
+| `export`, writing plain documents directly | | 37 s, 53 s of CPU, in a run whose other steps took 1.4 times as long |
+| `export`, without a regular expression for each string | | 21 s, 29 s of CPU. All three files had the same hash. |
 | `apply --prune` of that export with 751 changes | refused | 50 s, 2.8 GiB |
 
 ## Applying
