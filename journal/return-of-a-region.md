@@ -79,6 +79,8 @@ With 220 real routers on four shared cores, the first logins are as expensive as
 
 ## Not changed
 
+[What the news of a fault costs](cost-of-news.md) has since dealt with all but the last.
+
 In the order of their measured cost:
 
 - **Records have no budget,** and an ingress applies each controller's copy, also for a service that nobody dials. Skipping a copy is not trivial: `isOvertaken` needs its time of arrival. Pacing at the controller needs a queue beside `changeLog`, whose entries expire after 10 s.

@@ -17,7 +17,7 @@ A recovery's limit is the silence that tells a death from a delay, about 100 ms,
 | Phase | Limit | Half | 90% | Slowest 1%; 0.1% | Last | Why the last were last |
 |---|---|---|---|---|---|---|
 | Set-up of 300,000 devices and 2 million circuits, by machine | not counted | 81 s | 83 s | | 84 s | No tail. Not broken down. |
-| Warm connect before the fire | 3 ms; 70 at 0.1% | 9 ms | 16 ms | 64; 95 ms | 1.1 s | Distance at 1%. Of the slowest 0.1%, 86% made a second attempt, although no fault was injected. |
+| Warm connect before the fire | 3 ms; 70 at 0.1% | 9 ms | 16 ms | 64; 95 ms | 1.1 s | Distance at 1%. Of the slowest 0.1%, 86% made a second attempt: they [started in its last second](cost-of-news.md), and met the fire. |
 | **Warm connect in the minute after the fire** | 30 ms; 70 at 0.1% | 38 ms | 94 ms | **462; 1,384 ms** | 7.1 s | 97% of their time is queues and timeouts. They fall in the 7 s after the fire, at each router's death, and at 66 s. |
 | Cold connect in that minute | 60 ms; 100 at 0.1% | 115 ms | 237 ms | 841; 2,278 ms | 6.8 s | Two thirds of it is the login. One survivor was 90% busy, and the other's machine lost 24% of its time to the hypervisor. |
 | Warm connect with one controller | 30 ms; 70 at 0.1% | 36 ms | 60 ms | 185; 497 ms | 1.6 s | Queues: only 4% of the slowest 0.1% made a second attempt |
@@ -53,7 +53,7 @@ The last two columns are of the whole run. Idle time is waiting for the next arr
 - **The busiest service is no longer special.** It has 15% of the slow connects after the return, which is its share of all, and about half only at the transit routers' deaths. At 81af9fb9 it had most of 5,597 failures.
 - **The return of a region is now the hardest case.** Controllers served 102,000 requests for a path, 116,000 for tickets and 71,000 lookups in 40 s, against 0, 154 and 3,000 in the 30 s before the fire. Access routers went from 32 to 58 cores, and refused dials.
   It eased at 176 s, and began again at 189 s, when one transit router's machine lost half of its time. [Its own entry](return-of-a-region.md) has the diagnosis: those requests were not the routers' load, and the first episode was one starved machine.
-- **Routers tried 565,000 connections to dead peers in the minute after the fire,** and asked for routes 207,000 times. Neither was traced.
+- **Routers tried 565,000 connections to dead peers in the minute after the fire,** and asked for routes 207,000 times. [A later entry](cost-of-news.md) traces both.
 
 ## What stands in the way
 
