@@ -169,15 +169,37 @@ func TestIdleDeviceFailsOverAsFastAsBusyOne(t *testing.T) {
 					return s.waitUntil("a request is answered", 5*time.Second, func() bool { return started.client.readSize > 0 })
 				}
 				busyDuration := measureFailover(true, 0)
-				for _, failureAge := range []time.Duration{0, 20 * time.Second, 45 * time.Second} {
+				// After a long silence the device checks its routers without waiting for a late answer.
+				for failureAge, margin := range map[time.Duration]time.Duration{0: 5 * time.Millisecond, 20 * time.Second: -50 * time.Millisecond} {
 					idleDuration := measureFailover(false, failureAge)
-					if t.Logf("failure_age=%s idle=%s busy=%s", failureAge, idleDuration, busyDuration); idleDuration > busyDuration+5*time.Millisecond {
-						t.Error("the idle device is slower")
+					if t.Logf("failure_age=%s idle=%s busy=%s", failureAge, idleDuration, busyDuration); idleDuration > busyDuration+margin {
+						t.Errorf("expected a difference of at most %s", margin)
 					}
 				}
 			})
 		}
 	}
+}
+
+func TestIdleDeviceSendsNoEarlyDataToIngressThatHasFailed(t *testing.T) {
+	s := newScript(t, func(s *script) {
+		s.client.lineLatency = 20 * time.Millisecond
+		s.addDevice("alpha", 3, 4)
+	})
+	s.expectRequest(2 * time.Second)
+	s.runFor(15 * time.Second)
+	s.expectRequest(2 * time.Second)
+	s.runFor(15 * time.Second)
+	failed := s.findRouter(1)
+	failed.crash(stateSilent)
+	s.runFor(20 * time.Second)
+	s.client.filter = func(conn *connection, sent frame) {
+		if conn.peer.owner == failed.process && sent.kind == protocol.FrameChannel && len(sent.payload) >= requestPattern.earlySize {
+			t.Error("the early data went to the failed ingress, so no other host could take it")
+		}
+		conn.queue(sent)
+	}
+	s.expectRequest(time.Second)
 }
 
 func TestIdleDeviceWithNewAddressDials(t *testing.T) {

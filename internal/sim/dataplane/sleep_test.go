@@ -120,6 +120,28 @@ func TestDeviceDialsAtWake(t *testing.T) {
 	}
 }
 
+// An open in the background class can wait 13 s at a busy ingress, and the host may have written during the sleep.
+func TestIdleStreamResumesInForegroundAtWake(t *testing.T) {
+	s := newScript(t)
+	opened := s.openResumableStream(protocol.MaxResumeTimeout)
+	s.runFor(time.Minute)
+	wake := s.client.suspend()
+	s.runFor(time.Minute)
+	opened.hosts[0].write(100)
+	var opens []protocol.Flags
+	s.client.filter = func(conn *connection, sent frame) {
+		if sent.kind == protocol.FrameChannel {
+			opens = append(opens, sent.flags)
+		}
+		conn.queue(sent)
+	}
+	wake()
+	s.waitUntil("the client reads what the host wrote", wakeBound, func() bool { return opened.client.readSize > 0 })
+	if opens[0]&protocol.FlagBackground != 0 {
+		t.Errorf("flags=%#x, expected a resumption outside the background class", opens[0])
+	}
+}
+
 // The client has left three pings unanswered when it is paused.
 func TestStreamWithDataInFlightSurvivesPause(t *testing.T) {
 	s := newScript(t)
