@@ -23,6 +23,9 @@ Memory: a send buffer is already bounded by its window, so a server that writes 
 Refusing new suspensions at a limit would let a crashing client's dead streams displace its live ones, and charging each stream what it *could* buffer (48 KiB) allows only 2,700.
 So a sweep charges what they hold, and cuts the largest back to the default timeout. No stream ends sooner than it did before.
 
+The host of an addressable service is a device too, and sleeps. Its client treats "offline for 15 s" as a lost circuit, unless the host has exited or has come back with another listener.
+Nothing announces such a host's return, so the client asks: every second while it has data, and with the usual backoff otherwise.
+
 ## Noticing a wake
 
 After a suspend the monotonic clock has not moved, so no timer is due, and after a change of address no socket reports anything. A device with one or two routers then waited for the 8 s that suit a paused router.
@@ -57,7 +60,13 @@ One ping is three packets, and a device has two connections. So 12 a minute, wit
 - **Aligning the two connections' pings** changes no count, and halves the wake-ups of the radio.
 - A login used to need a beacon of at most 13 s, and so an extra ping. Controllers accept two minutes, and the device now uses 58 s.
 
-PACKETS
+- **Edits of other identities** woke every `tunnel`, which watches its list of services: 366 packets a minute beside one edit a second, in simulation. An idle one now hears only of services, policies and its own identity, and stays under 12.
+
+| IP packets a minute, over 9 minutes, on a shared machine | Before | After |
+|---|---|---|
+| `tunnel` with one router | 21.0 | 4.7, 5.7, 5.7, 5.8 |
+| `tunnel` with a standby | 39.3 | 11.4 on an overloaded machine; 8.3 over 65 s; 8.0 simulated |
+| `tunnel --serve` with an addressable service, two routers | | 10.4, 10.7, 10.8; 12.1, 13.0 and 17.8 on an overloaded machine, whose routers reported stalls |
 
 The cost is that a failure stays unnoticed for longer. The ping that announces the shorter keepalive at the next dial therefore starts the failure detector, on the standby too:
 
@@ -69,6 +78,14 @@ The cost is that a failure stays unnoticed for longer. The ping that announces t
 | Both, 42 ms away | 735 ms | 735 ms | 610 ms |
 
 So no dial is slower than the slowest before, but more dials meet a dead router: those of 63 s in place of 18 s. Exclusive early data waits for one answer from an ingress that has been silent for 10 s, so unknown outcomes do not grow.
+With 100 simulated devices that each dial every 20 s on average, three seeds, the minute after the silent loss of their ingress and of quorum:
+
+| | p90 | p99 | Slowest |
+|---|---|---|---|
+| Pings every 10 s | 135 ms | 360 ms | 360 ms |
+| Idle keepalive | 235 to 260 ms | 300 to 360 ms | 360 ms |
+| Pings every 10 s, standby lost too | 215 to 300 ms | 585 to 590 ms | 590 ms |
+| Idle keepalive, standby lost too | 365 to 485 ms | 585 ms | 590 ms |
 
 A NAT with a shorter timeout would make a host unreachable half of the time, where the old pings kept it open. The device halves its interval after two idle connections in a row have failed while their router was reachable.
 One failure was not enough evidence: each change of address looks the same.
