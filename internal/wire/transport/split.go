@@ -47,6 +47,8 @@ const (
 	splitSilenceTimeout    = 3 * time.Second
 	splitSilenceRoundTrips = 4
 	bulkIdleTimeout        = 10 * time.Second
+	// maxBlockedOutputSize bounds the fences and offers for a peer that does not read, which no window does.
+	maxBlockedOutputSize = 2 * maxWriteSize
 )
 
 // splitter is the part of a main connection that manages its bulk connection. The lock order is
@@ -136,7 +138,7 @@ func (s *splitter) handleTick(bulk *bulkConn) {
 	bulk.timer.Reset(splitTickInterval)
 }
 
-// closeBulkAndNotify is closeBulk for the end that decides. It requires main.mutex.
+// closeBulkAndNotify is closeBulk for a hop that continues. The notice precedes the flows that return. It requires main.mutex.
 func (s *splitter) closeBulkAndNotify() {
 	s.main.sendOwnFrame(nil, frameBulkClosed, nil)
 	s.closeBulk()
@@ -166,6 +168,11 @@ func (s *splitter) lastReceived() clock.Instant {
 		return bulk.socket.lastReceived()
 	}
 	return clock.Instant(s.lastReceivedAt.Load())
+}
+
+// canStartExchange reports whether the main connection takes a fence or a step of an attempt. It requires main.mutex.
+func (s *splitter) canStartExchange() bool {
+	return s.main.state == stateOpen && len(s.main.output.bytes) <= maxBlockedOutputSize
 }
 
 // sendOwnFrame sends a frame of the split ahead of every queued one. It requires mutex.
@@ -231,8 +238,11 @@ func (s *splitter) handleSplitFrame(frame Frame) error {
 		s.passedFence.Store(serial)
 	}
 	switch bulk := s.bulk.Load(); {
+	case frame.Type == frameBulkClosed && bulk == nil:
+		s.endAttempt()
 	case frame.Type == frameBulkClosed:
-		s.closeBulk()
+		// The peer's notice may concern an earlier bulk connection, while it still reads this one.
+		s.closeBulkAndNotify()
 	case bulk == nil:
 	case frame.Type == frameFence:
 		select {
@@ -253,7 +263,7 @@ func (s *splitter) receiveBulkFrame(bulk *bulkConn, frame Frame) error {
 	case err != nil:
 		return err
 	case frame.Type == frameRelease:
-		return s.main.sendCopy(batch, protocol.Flow{}, queuedFrame{frameType: frameReleased, flags: protocol.FlagUrgent, isReliable: true}, frame.Payload)
+		return s.answerRelease(batch, frame.Payload)
 	case frame.Type == frameFence:
 		return s.waitForFence(bulk, serial)
 	case isSplitType(frame.Type):
@@ -272,6 +282,17 @@ func (s *splitter) receiveBulkFrame(bulk *bulkConn, frame Frame) error {
 		s.main.Close()
 	}
 	return s.failure
+}
+
+// answerRelease also answers while the hop is closing, because an error would drop the frames that it is flushing.
+func (s *splitter) answerRelease(batch *Batch, serial []byte) error {
+	s.main.mutex.Lock()
+	defer s.main.mutex.Unlock()
+	if s.main.state == stateClosed {
+		return net.ErrClosed
+	}
+	answer := queuedFrame{frameType: frameReleased, flags: protocol.FlagUrgent, isReliable: true}
+	return s.main.sendLocked(clock.ReadProcessClock(), batch, protocol.Flow{}, answer, len(serial), newCopier(serial))
 }
 
 func (s *splitter) waitForFence(bulk *bulkConn, serial uint64) error {

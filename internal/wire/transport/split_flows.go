@@ -110,9 +110,7 @@ func (s *splitter) moveFlow(batch *Batch, bulk *bulkConn, flow protocol.Flow) *m
 		circuit, _ = main.queue.findCircuit(newCircuitPath(flow, 0))
 	}
 	hasMessage := circuit != nil && slices.ContainsFunc(circuit.frames, func(frame queuedFrame) bool { return frame.isReliable })
-	// No window bounds the fences for a peer that does not read.
-	isFull := len(bulk.flows.byFlow) == maxMovedFlows || len(main.output.bytes) > 2*maxWriteSize
-	if hasMessage || isFull || main.state != stateOpen {
+	if hasMessage || len(bulk.flows.byFlow) == maxMovedFlows || !s.canStartExchange() {
 		return nil
 	}
 	s.lastSerial++

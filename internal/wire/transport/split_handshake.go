@@ -80,7 +80,7 @@ func (s *splitter) handleProbeFlags(batch *Batch, flags protocol.Flags) {
 	if s == nil || s.cancelAttempt != nil {
 		return
 	}
-	switch canSplit := s.main.state == stateOpen && s.bulk.Load() == nil; {
+	switch canSplit := s.canStartExchange() && s.bulk.Load() == nil; {
 	case canSplit && s.acceptor != nil && flags == flagBulkRequest:
 		s.acceptor.addOffer(s.startAttempt(), s)
 		s.main.sendOwnChunk(batch, chunkHeader{frameType: frameHop, flags: flagBulkOffer}, nil)

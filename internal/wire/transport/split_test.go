@@ -332,6 +332,62 @@ func TestCloseAfterFlushDeliversTheBulkConnectionsFrames(t *testing.T) {
 	})
 }
 
+func TestClosingEndAnswersAReleaseAndKeepsItsFrames(t *testing.T) {
+	runVirtual(t, func(t *testing.T) {
+		hop := newSplitHop(t, 20*time.Millisecond, 20*time.Millisecond, (*splitHop).enableBoth)
+		hop.startSplit()
+		for range 50 {
+			hop.client.sendNext(1, largeFrameSize, false)
+		}
+		hop.client.CloseAfterFlush(time.Minute)
+		hop.server.sendNext(2, largeFrameSize, false)
+		hop.server.sendNext(2, 100, true)
+		time.Sleep(5 * time.Second)
+		hop.expectSplit(false)
+		hop.server.expectAll(hop.client, false)
+	})
+}
+
+// sendBulkClosed sends the notice alone, as it arrives when a stall of the main connection has delayed that of an earlier bulk connection.
+func (e *splitEnd) sendBulkClosed() {
+	e.Conn.mutex.Lock()
+	defer e.Conn.mutex.Unlock()
+	e.sendOwnFrame(nil, frameBulkClosed, nil)
+}
+
+func TestLateNoticeOfAnEarlierBulkConnectionReordersNothing(t *testing.T) {
+	runVirtual(t, func(t *testing.T) {
+		hop := newSplitHop(t, 20*time.Millisecond, 20*time.Millisecond, (*splitHop).enableBoth)
+		hop.startSplit()
+		hop.server.sendNext(1, largeFrameSize, false)
+		time.Sleep(200 * time.Millisecond)
+		hop.bulkLine.reverse.set(20e6, time.Second)
+		hop.server.sendNext(1, 100, false)
+		hop.client.sendBulkClosed()
+		time.Sleep(100 * time.Millisecond)
+		hop.server.sendNext(1, 100, false)
+		time.Sleep(2 * time.Second)
+		hop.expectSplit(false)
+		hop.client.expectAll(hop.server, true)
+	})
+}
+
+func TestOffersToAPeerThatDoesNotReadAreBounded(t *testing.T) {
+	runVirtual(t, func(t *testing.T) {
+		hop := newSplitHop(t, 20*time.Millisecond, 20*time.Millisecond, (*splitHop).enableBoth)
+		// This is the state while a write blocks.
+		hop.server.isWriting = true
+		for range 2 * maxBlockedOutputSize / headerSize {
+			hop.client.requestSplit()
+			hop.client.sendBulkClosed()
+		}
+		time.Sleep(time.Minute)
+		if size := hop.server.QueueSize(); size < maxBlockedOutputSize || size > maxBlockedOutputSize+headerSize {
+			t.Errorf("queue_size=%d, expected limit=%d", size, maxBlockedOutputSize)
+		}
+	})
+}
+
 func TestRefusedBulkConnectionLeavesTheHopWorking(t *testing.T) {
 	withKeys := func(clientSeed, serverSeed byte, prefix []byte) func(*splitHop) {
 		return func(hop *splitHop) {
