@@ -41,7 +41,7 @@ Routers keep `sync.Mutex`. One noisy run with `spinMutex` in them showed no gain
 |---|---|
 | An ended stream, which its listener retains for 25 s, drops its watcher | That had retained the relay's pipe, socket and contexts: about 35 of 59 MB of live heap at 3,000 a second |
 | An open that need not wait is not copied or queued | A copy, a map and a closure fewer, below saturation |
-| A connect to an IP address has one context and one timer, in place of five and two | The time between `Backend.connect` and `net.Dialer` fell from 4.9% to 2.5% of the CPU |
+| A connect to an IP address has one context and one timer, in place of four and two | The time between `Backend.connect` and `net.Dialer` fell from 4.9% to 2.5% of the CPU |
 | Delivery is proven and acknowledged once, by `SIOCOUTQ` alone; one `SO_LINGER` and one reading of the boot clock fewer | 7 system calls fewer, of 44, and two holds of the lock |
 
 One core at saturation then spent 150 µs, in the quietest minute:

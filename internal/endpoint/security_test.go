@@ -54,11 +54,12 @@ func TestReplayedOpenDeliversNothing(t *testing.T) {
 		frames := n.capture()
 		client, _ := n.connect(DialOptions{EarlyData: []byte("print")})
 		client.Close(n.now)
-		// The flow starts with a renewal.
-		n.logIn(n.clients[0], testServiceID)
 		flow, _ := n.connect(DialOptions{Network: NetworkUDP})
 		must(flow.Write(n.now, []byte("print")))
 		flow.Close(n.now)
+		n.logIn(n.clients[0], testServiceID)
+		renewed, _ := n.connect(DialOptions{EarlyData: []byte("print")})
+		renewed.Close(n.now)
 		n.run(time.Second)
 		prepare(n)
 		for _, frame := range *frames {
@@ -66,8 +67,8 @@ func TestReplayedOpenDeliversNothing(t *testing.T) {
 			frame.header.Sequence += 100
 			n.deliver(frame)
 		}
-		if len(n.accepted) != 2 || n.readAll(n.accepted[0])+n.readAll(n.accepted[1]) != "printprint" {
-			t.Errorf("%s: accepted_count=%d, expected 2 with their data once", name, len(n.accepted))
+		if len(n.accepted) != 3 || n.readAll(n.accepted[0])+n.readAll(n.accepted[1])+n.readAll(n.accepted[2]) != "printprintprint" {
+			t.Errorf("%s: accepted_count=%d, expected 3 with their data once", name, len(n.accepted))
 		}
 	}
 }
