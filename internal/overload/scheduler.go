@@ -23,6 +23,8 @@ const (
 	// MinOpenTurnLength keeps established streams from starving opens. maxTurnGrowth bounds a turn, as a multiple of the least.
 	MinOpenTurnLength = 8
 	maxTurnGrowth     = 32
+	// unmeasuredTurnGrowth is the multiple that needs no measured capacity. At the onset of a load that is only the earlier rate.
+	unmeasuredTurnGrowth = 2
 	// MinOpenRate is Config.MinRate for opens: about 1% of a core at a router.
 	MinOpenRate = 80
 	// shedsPerStart refusals count as one task of a turn. A backlog that is shed at once stalls the input, and its sources repeat it at once.
@@ -163,8 +165,8 @@ func (s *Scheduler) adjustTurnLength(round time.Duration) {
 // isTurnAtCapacity reports whether the tasks of one turn take MaxRoundDuration at the peak rate. Most of an open's work
 // arrives a round trip later, so short rounds until then do not show that a longer turn is affordable.
 func (s *Scheduler) isTurnAtCapacity() bool {
-	maxLength := s.peakRate * s.config.MaxRoundDuration.Seconds()
-	return maxLength > 0 && float64(s.turnLength) >= maxLength
+	isBounded := s.config.MaxRoundDuration > 0 && s.turnLength >= unmeasuredTurnGrowth*s.config.MinTurnLength
+	return isBounded && float64(s.turnLength) >= s.peakRate*s.config.MaxRoundDuration.Seconds()
 }
 
 // TakeNotice is TakeLoad for the ingress of an open. It returns each Load once for each path and binding.
