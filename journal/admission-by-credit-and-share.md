@@ -131,3 +131,27 @@ The jump now needs under four waiting tasks for each source. Goodput over the fi
 
 **Not found:** why a real overloaded ingress delays its streams two to three times as long as before. At equal cost for each frame the simulation shows little difference: the longest delay at the onset is 193 ms, and was 215.
 Counting eight refusals as one task of a turn, so that a late queue is not shed at once, gained nothing there and cost 3% of the goodput.
+
+## Turns that outgrew the capacity, and a level that fell too fast
+
+`TestDeviceThatIgnoresItsLevelHarmsOnlyItself/ingress` failed with 8 of 12 seeds. Most of an open's work arrives a round trip after it, so rounds stayed short while the turn grew to 100 opens, and then took over 100 ms.
+When the router became full, it also shed 1,300 opens in one step, and the device repeated them all.
+
+| Change | Seeds that fail |
+|---|---|
+| Two refusals count as one task | 9 of 24 |
+| The turn halves after a round of 72 ms | 11 of 16 |
+| Opens skip the credit while the scheduler has a backlog | 11 of 24 |
+| The credit shrinks during rounds of over 12 ms | 4 of 16 |
+| A turn grows only up to the work of 36 ms at the peak rate | 2 of 32 |
+| That and the first | 0 of 32 |
+| The same, with turns of up to 32 always allowed | 8 of 32 |
+| **The same, with turns of up to 16 always allowed** | **0 of 48** |
+
+The goodput of a real router under overload was not measured again.
+
+`TestRouterOverloadWithManyListenersEndsWithItsCause/egress` failed with 1 to 3 of 90 seeds. While a late queue drained, the level halved every 50 ms, the sources overshot, and that added a second of backlog.
+It now falls by at most a fifth while the backlog exceeds 0.5 s of work. With a bound of 1.8 s in place of the test's 2, 7 of 36 seeds failed before and none after. A lower floor on the target rate gained nothing.
+
+**Not fixed:** `TestOverloadByQuietDevicesEndsWithItsCause/factor=10` fails with 6 of 24 other seeds. In the one that was traced, the host stayed full for 4 s at half its capacity.
+Telling each device of the end of its level changed none of the six. `TestFullLinesOfTransitRoutersWithManyListenersCauseNoCollapse` fails with 2 to 4 of 48.

@@ -47,3 +47,20 @@ a reader whose socket is never empty could starve the others on one core. So a r
 | One digest for an audit | Not built. Audits are 0.3 of 45 writes, and a digest saves bytes, not writes. |
 
 **Half the CPU is out of reach this way.** 29 of the 45 writes carry the application's own exchanges over 4.7 hops, and on a quiet link each is a packet and a wake-up of its own.
+
+## The pipe that woke the monitor thread
+
+After each turn of 8 opens, `overload.AwaitInput` created a pipe and closed it. Those are ordinary system calls, and each wakes Go's monitor thread, which then polls every 20 µs for a while.
+In a profile of a transit router at 3,000 connects a second, that thread had 28% of the samples and `AwaitInput` 11%. On Linux it now writes to a pooled eventfd with one raw call, and the thread has under 2% of an ingress's.
+A socket's read is an ordinary call after four that found data, where it was one after each large read.
+
+`bench overload --node transit --peers 1 --rate 3000 --factor 0 --duration 5s`, alternately, on 4 cores at a load average of 200. The later build has the other changes of that day too.
+
+| | 204620c2 | After |
+|---|---|---|
+| Ingress, µs a connect | 133, 126, 131 | 119, 107, 112 |
+| Transit router | 51, 55, 39 | 42, 49, 41 |
+| Egress | 46, 55, 38 | 58, 51, 51 |
+| Median connect, ms | 39, 9, 137 | 6, 9, 8 |
+
+Two of the three earlier runs were overloaded, which lowers the cost of each connect at the transit router and the egress. So only the ingress's gain is shown by this.
