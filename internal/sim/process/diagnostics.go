@@ -25,6 +25,8 @@ const (
 	logRatePerSecond = 1
 	// profileLead starts each profile before its window, so that the encoding of the previous one does not coincide with a fault.
 	profileLead = time.Second
+	// surgeDuration gets a profile of its own in a window that starts with a fault. The rest of the window would hide it.
+	surgeDuration = 10 * time.Second
 )
 
 // sampledHandler drops the records that exceed the rate of their message. The next record of that message has their count.
@@ -77,11 +79,14 @@ func (h sampledHandler) WithGroup(name string) slog.Handler {
 	return sampledHandler{h.Handler.WithGroup(name), h.samplers}
 }
 
-// listProfileBoundaries returns the start and end of the run and of each window, ascending.
+// listProfileBoundaries returns the start and end of the run and of each window, and the end of each surge, ascending.
 func listProfileBoundaries(source *scenario.Scenario) []time.Duration {
 	boundaries := []time.Duration{0, source.Duration}
 	for _, window := range source.Windows {
 		boundaries = append(boundaries, window.From, window.Until)
+		if slices.ContainsFunc(source.Faults, func(fault scenario.Fault) bool { return fault.At == window.From }) {
+			boundaries = append(boundaries, min(window.From+surgeDuration, window.Until))
+		}
 	}
 	slices.Sort(boundaries)
 	return slices.Compact(boundaries)

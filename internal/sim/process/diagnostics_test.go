@@ -40,3 +40,10 @@ func TestProfileBoundariesCoverGapsAndOverlapsOfWindows(t *testing.T) {
 		t.Errorf("boundaries = %v, expected %v", boundaries, expected)
 	}
 }
+
+func TestWindowThatStartsWithFaultHasProfileOfItsSurge(t *testing.T) {
+	source := &scenario.Scenario{Duration: time.Minute, Windows: []scenario.Window{{From: time.Second, Until: time.Minute}}, Faults: []scenario.Fault{{At: time.Second}}}
+	if boundaries, expected := listProfileBoundaries(source), []time.Duration{0, time.Second, time.Second + surgeDuration, time.Minute}; !slices.Equal(boundaries, expected) {
+		t.Errorf("boundaries = %v, expected %v", boundaries, expected)
+	}
+}
