@@ -1,7 +1,7 @@
 # What the news of a fault costs
 
 [The return of a region](return-of-a-region.md) left a list of work that a fault causes at every ingress, and [the run at full size](where-the-time-goes.md) left several figures unexplained.
-The rule that both lacked: **a fault or a return costs an ingress what it uses, and that is bounded however many nodes are late.** None of the changes below had run with 4,000 routers when this was written.
+The rule that both lacked: **a fault or a return costs an ingress what it uses, and that is bounded however many nodes are late.**
 
 ## What that run's histories show
 
@@ -68,6 +68,25 @@ Without it such a network sends less, and still fails. These are the first 8 s o
 The machine's load was 150 to 300 on 32 processors, so the cores of one pair were far from equal, and these show no gain in dials.
 On four cores, three runs before failed 8, 18 and 3 dials. Two with every change but this one failed 0 and 388.
 What such a network still repeats is the second opinion on a ticket whose egress a controller does not hear: 17% more tickets in one count.
+
+## The next run at full size
+
+It had every change but that for replies which news has passed, and other work of the same day. It ran once, with seed 112, on other machines.
+
+| | First run | Second run |
+|---|---|---|
+| Warm connects of over 400 ms with a second attempt, from 31 s on | About 4,900 | About 470 |
+| Restarted hosting routers with no reply for 10 s | 9 | 0 |
+| Warm connects after the return: median; p99; failed | 38 ms; 5.7 s; 3,581 | 19 ms; 0.9 s; 957 |
+| Takeover: half; 90%; last | 4.5; 5.7; 8.1 s | 2.9; 3.6; 8.3 s |
+| Warm connects after the fire: p99; p99.9; failed | 462 ms; 1.4 s; 0 | 619 ms; 5.8 s; 860 |
+
+**The fire's tail got worse, for another reason.** Single machines of access routers and devices were 85% to 93% busy for 2 to 9 s after a fault, and their routers refused dials.
+The takeover's last circuits are those of one such machine, whose routers gave up their dead owner only after 35 to 38 s.
+
+What fills those machines is not known. On the worst, the minute after the fire cost the routers about 7 core-seconds more in control messages than a quiet minute, of which 2 applied lost egresses, and 4 more in allocation, which overlaps with those.
+Nothing else stood out in a profile of 60 s, so the simulator now profiles the first 10 s apart. That the news now arrives everywhere at once, where it was spread over 4.5 s, may be part of it.
+The simulator's own check of every idle stream takes 0.2 cores of such a machine from the first fault on.
 
 ## Costs
 
