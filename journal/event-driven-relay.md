@@ -64,3 +64,15 @@ The next steps are in the transport: no second encryption, and fewer wake-ups th
 A connect through `proxy` is system calls and wake-ups, among them two loopback handshakes that a tunnel of packets does not have. Sending a client's first bytes with the open would save a round trip, but a dial could then no longer try another host.
 
 Across 10,000 flows the profile is flat and mostly cache misses. An echo still expands a key at each end, because an idle flow holds none.
+
+## Beside the peers
+
+Medians of three runs, at a load average of 100 to 190 on 32 cores. Other work shared the four cores, so only the memory is a result.
+
+| Relayed | Mbit/s | CPU s/GB | Connect, ms | RSS, MiB | UDP echoes a second: one flow; 10,000 |
+|---|---|---|---|---|---|
+| `proxy` and `host` | 1,737 | 11.3 | 2.80 | 338 | 14,897; 10,748 |
+| Nebula | 274 | 43.5 | 1.30 | 76 | 18,744; 16,001 |
+| wireguard-go | 1,364 | 17.6 | 2.88 | 552 | 12,720; 12,051 |
+
+Without the earlier phases of a run, the 10,000 connections took 309 and 316 MiB. The controller and the routers have 120 of those, and each end has 32 before its first connection.

@@ -20,3 +20,5 @@ The threshold is low because other services and programs may connect to the same
 
 **Cost.** One more system call for each connect, and two when it reuses a port. A firewall that drops a SYN for addresses that it has just seen closed delays such a connect; before, that load failed outright.
 A server without timestamps, and a host outside Linux, keep the old limit.
+
+**Result.** 1,000 connects a second for 47 s had no failure, and left 4,144 sockets in TIME_WAIT. At 2,000 a second a connect cost the host 335 µs, against 320 on loopback, in one run each.
