@@ -4,6 +4,8 @@
 
 **Keys.** An `EnrollmentKey` with `for_routers` creates edge routers. A new kind of object would have repeated the expiry, the count of uses and the creator's authority.
 Controllers of v0.4.1 would ignore the field and create identities, so such a key needs store revision 3.
+That check runs only in an upgraded controller. One of v0.4.1 refuses unknown fields in `Apply`, but not in `CreateEnrollment`: it stored the key, and the two releases would have applied its enrollments differently.
+So the request carries such a key as a target of its own, `router_key`, which that release does not know and refuses.
 
 "A key never makes a transit router" has an indirect case: the holder takes the name of a planned transit router, and the admin's next `apply` promotes it and keeps its public key.
 So that put must state the key, as the promotion of a self-enrolled identity to admin must.

@@ -52,6 +52,8 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 			}
 			request := &apiv1.CreateEnrollmentRequest{TtlMs: uint64(ttl.Milliseconds())}
 			switch {
+			case key.ForRouters:
+				request.Target = &apiv1.CreateEnrollmentRequest_RouterKey{RouterKey: &key}
 			case key.Name != "":
 				request.Target = &apiv1.CreateEnrollmentRequest_Key{Key: &key}
 			case provider != "":

@@ -126,6 +126,8 @@ func LoadRouter(path string) (Router, error) {
 	file.checkNode(&config.Node)
 	if !config.HasAutomaticAddress() {
 		file.checkAdvertisedAddress(config.Node)
+	} else if strings.HasSuffix(config.ListenAddress, ":0") {
+		file.reportField("listen", "%q has no fixed port, which devices need to find the router after its restart", config.ListenAddress)
 	}
 	if config.TicketCache != "" && !strings.EqualFold(config.TicketCache, "on") && !config.IsTicketCacheOff() {
 		file.reportField("ticket_cache", "%q is not supported, expected on or off", config.TicketCache)

@@ -21,6 +21,7 @@ func TestRoutersEnrollWithReusableKey(t *testing.T) {
 	runHoldfast(t, "enroll", "--token", token, "--name", "site-0", "--out", c.resolveIdentity("site-0")).requireExit(2).requireOutput("router init")
 	initRouter(token, "site-1", "--address", "auto").requireExit(2).requireOutput("--name")
 	initRouter(token, "site-1", "--name", "site-1", "--address", "auto:http").requireExit(2).requireOutput("HOST:PORT")
+	initRouter(token, "site-1", "--name", "site-1", "--address", "auto:0").requireExit(2).requireOutput("fixed port")
 	initRouter(token, "site-1", "--name", c.Routers[0].Name, "--address", "auto").requireOutput("already exists")
 
 	address := c.ports.NextAddress()
@@ -53,4 +54,18 @@ func TestRoutersEnrollWithReusableKey(t *testing.T) {
 	c.runAsAdmin("get", "routers", "--state", "up").requireExit(2).requireOutput("cut off")
 	c.runAsAdmin("get", "routers", "--version", "=<1").requireExit(2).requireOutput("--version")
 	c.runAsAdmin("get", "services", "--state", "online").requireExit(2).requireOutput("only to routers and devices")
+}
+
+// A controller of v0.4.1 would store a key for routers and create identities with it, and an upgraded one would diverge from it.
+func TestRollingUpgradeRefusesRouterKeyAtPreviousController(t *testing.T) {
+	currentPath, previousPath := binaryPath, os.Getenv("HOLDFAST_PREVIOUS_BINARY")
+	if previousPath == "" {
+		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
+	}
+	t.Cleanup(func() { binaryPath = currentPath })
+	binaryPath = previousPath
+	c := startDevCluster(t, "--controllers", "1")
+	binaryPath = currentPath
+	c.runAsAdmin("enrollment", "create", "--key", "sites", "--routers", "--region", "east").requireExit(2).requireOutput("v0.4.1")
+	requireNames(t, c.listItems("enrollment-keys"))
 }

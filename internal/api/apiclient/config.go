@@ -122,7 +122,8 @@ func (c *Client) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnro
 		rand.Read(request.Secret)
 	}
 	return callIndexed(ctx, c, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.CreateEnrollmentResponse, error) {
-		return e.config.CreateEnrollment(ctx, request)
+		response, err := e.config.CreateEnrollment(ctx, request)
+		return response, apicodec.ExplainUnknownTarget(request, err, e.address)
 	})
 }
 

@@ -75,3 +75,11 @@ func ExplainOlderController(err error, address string) error {
 		"controller %s is older than v0.4.1, and this command writes to no such controller: "+
 			"see `holdfast controller convert --help`", address)
 }
+
+// ExplainUnknownTarget returns err, or a clearer error if the controller at address has found no target in a request with router_key.
+func ExplainUnknownTarget(request *apiv1.CreateEnrollmentRequest, err error, address string) error {
+	if request.GetRouterKey() == nil || err == nil || !strings.Contains(err.Error(), "one of name, reference, key and oidc_provider is required") {
+		return err
+	}
+	return apierror.New(apierror.InvalidArgument, "controller %s runs v0.4.1, which has no enrollment keys for routers: upgrade every controller first", address)
+}

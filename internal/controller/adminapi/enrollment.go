@@ -111,7 +111,10 @@ func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current
 	}
 	expiryMs := current.status.ClusterTime.UnixMilli() + cmp.Or(int64(request.TtlMs), defaultEnrollmentTTL.Milliseconds())
 	var transaction *apiv1.Transaction
-	if key := request.GetKey(); key != nil {
+	if key := cmp.Or(request.GetKey(), request.GetRouterKey()); key != nil {
+		if key.ForRouters != (request.GetRouterKey() != nil) {
+			return nil, apierror.New(apierror.InvalidArgument, "for_routers=%t: expected true in router_key, and false in key", key.ForRouters)
+		}
 		key.SecretHash, key.ExpiryMs = secretHash, expiryMs
 		transaction = store.Put(key)
 	} else {
@@ -159,7 +162,7 @@ func resolveTarget(snapshot *store.Snapshot, request *apiv1.CreateEnrollmentRequ
 	}
 	name := request.GetName()
 	if name == "" {
-		return nil, apierror.New(apierror.InvalidArgument, "one of name, reference, key and oidc_provider is required")
+		return nil, apierror.New(apierror.InvalidArgument, "one of name, reference, key, router_key and oidc_provider is required")
 	}
 	for _, kind := range []apiv1.Kind{apiv1.Kind_KIND_IDENTITY, apiv1.Kind_KIND_ROUTER} {
 		if snapshot.Get(kind, name) != nil {

@@ -478,6 +478,7 @@ type CreateEnrollmentRequest struct {
 	//	*CreateEnrollmentRequest_Reference
 	//	*CreateEnrollmentRequest_Key
 	//	*CreateEnrollmentRequest_OidcProvider
+	//	*CreateEnrollmentRequest_RouterKey
 	Target isCreateEnrollmentRequest_Target `protobuf_oneof:"target"`
 	// The default is 24 hours.
 	TtlMs uint64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
@@ -561,6 +562,15 @@ func (x *CreateEnrollmentRequest) GetOidcProvider() string {
 	return ""
 }
 
+func (x *CreateEnrollmentRequest) GetRouterKey() *EnrollmentKey {
+	if x != nil {
+		if x, ok := x.Target.(*CreateEnrollmentRequest_RouterKey); ok {
+			return x.RouterKey
+		}
+	}
+	return nil
+}
+
 func (x *CreateEnrollmentRequest) GetTtlMs() uint64 {
 	if x != nil {
 		return x.TtlMs
@@ -599,6 +609,11 @@ type CreateEnrollmentRequest_OidcProvider struct {
 	OidcProvider string `protobuf:"bytes,4,opt,name=oidc_provider,json=oidcProvider,proto3,oneof"`
 }
 
+type CreateEnrollmentRequest_RouterKey struct {
+	// In place of key if for_routers is set. A controller of v0.4.1 refuses this target, whereas it would store that field and ignore it.
+	RouterKey *EnrollmentKey `protobuf:"bytes,145,opt,name=router_key,json=routerKey,proto3,oneof"`
+}
+
 func (*CreateEnrollmentRequest_Name) isCreateEnrollmentRequest_Target() {}
 
 func (*CreateEnrollmentRequest_Reference) isCreateEnrollmentRequest_Target() {}
@@ -606,6 +621,8 @@ func (*CreateEnrollmentRequest_Reference) isCreateEnrollmentRequest_Target() {}
 func (*CreateEnrollmentRequest_Key) isCreateEnrollmentRequest_Target() {}
 
 func (*CreateEnrollmentRequest_OidcProvider) isCreateEnrollmentRequest_Target() {}
+
+func (*CreateEnrollmentRequest_RouterKey) isCreateEnrollmentRequest_Target() {}
 
 type CreateEnrollmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1431,12 +1448,14 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\fListResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12-\n" +
 	"\aobjects\x18\x02 \x03(\v2\x13.holdfast.v1.ObjectR\aobjects\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xf7\x01\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xb5\x02\n" +
 	"\x17CreateEnrollmentRequest\x12\x14\n" +
 	"\x04name\x18\x01 \x01(\tH\x00R\x04name\x126\n" +
 	"\treference\x18\x02 \x01(\v2\x16.holdfast.v1.ReferenceH\x00R\treference\x12.\n" +
 	"\x03key\x18\x03 \x01(\v2\x1a.holdfast.v1.EnrollmentKeyH\x00R\x03key\x12%\n" +
-	"\roidc_provider\x18\x04 \x01(\tH\x00R\foidcProvider\x12\x15\n" +
+	"\roidc_provider\x18\x04 \x01(\tH\x00R\foidcProvider\x12<\n" +
+	"\n" +
+	"router_key\x18\x91\x01 \x01(\v2\x1a.holdfast.v1.EnrollmentKeyH\x00R\trouterKey\x12\x15\n" +
 	"\x06ttl_ms\x18\x05 \x01(\x04R\x05ttlMs\x12\x16\n" +
 	"\x06secret\x18\x06 \x01(\fR\x06secretB\b\n" +
 	"\x06target\"\x8a\x01\n" +
@@ -1573,32 +1592,33 @@ var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	20, // 4: holdfast.v1.ListResponse.objects:type_name -> holdfast.v1.Object
 	21, // 5: holdfast.v1.CreateEnrollmentRequest.reference:type_name -> holdfast.v1.Reference
 	22, // 6: holdfast.v1.CreateEnrollmentRequest.key:type_name -> holdfast.v1.EnrollmentKey
-	23, // 7: holdfast.v1.EnrollmentGrant.oidc_client:type_name -> holdfast.v1.OidcClient
-	11, // 8: holdfast.v1.ExplainResponse.steps:type_name -> holdfast.v1.ExplainStep
-	24, // 9: holdfast.v1.ExplainResponse.device:type_name -> holdfast.v1.DeviceStatus
-	25, // 10: holdfast.v1.ExplainResponse.verdict:type_name -> holdfast.v1.Verdict
-	26, // 11: holdfast.v1.BlockRequest.proof:type_name -> holdfast.v1.BlockProof
-	0,  // 12: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
-	2,  // 13: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
-	4,  // 14: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
-	4,  // 15: holdfast.v1.ConfigService.StreamList:input_type -> holdfast.v1.ListRequest
-	6,  // 16: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
-	9,  // 17: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
-	12, // 18: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
-	13, // 19: holdfast.v1.ConfigService.ListPendingBlocks:input_type -> holdfast.v1.ListPendingBlocksRequest
-	1,  // 20: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 21: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
-	5,  // 22: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
-	5,  // 23: holdfast.v1.ConfigService.StreamList:output_type -> holdfast.v1.ListResponse
-	7,  // 24: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
-	10, // 25: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
-	15, // 26: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
-	14, // 27: holdfast.v1.ConfigService.ListPendingBlocks:output_type -> holdfast.v1.ListPendingBlocksResponse
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	22, // 7: holdfast.v1.CreateEnrollmentRequest.router_key:type_name -> holdfast.v1.EnrollmentKey
+	23, // 8: holdfast.v1.EnrollmentGrant.oidc_client:type_name -> holdfast.v1.OidcClient
+	11, // 9: holdfast.v1.ExplainResponse.steps:type_name -> holdfast.v1.ExplainStep
+	24, // 10: holdfast.v1.ExplainResponse.device:type_name -> holdfast.v1.DeviceStatus
+	25, // 11: holdfast.v1.ExplainResponse.verdict:type_name -> holdfast.v1.Verdict
+	26, // 12: holdfast.v1.BlockRequest.proof:type_name -> holdfast.v1.BlockProof
+	0,  // 13: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
+	2,  // 14: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
+	4,  // 15: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
+	4,  // 16: holdfast.v1.ConfigService.StreamList:input_type -> holdfast.v1.ListRequest
+	6,  // 17: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
+	9,  // 18: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
+	12, // 19: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
+	13, // 20: holdfast.v1.ConfigService.ListPendingBlocks:input_type -> holdfast.v1.ListPendingBlocksRequest
+	1,  // 21: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 22: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
+	5,  // 23: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
+	5,  // 24: holdfast.v1.ConfigService.StreamList:output_type -> holdfast.v1.ListResponse
+	7,  // 25: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
+	10, // 26: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
+	15, // 27: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
+	14, // 28: holdfast.v1.ConfigService.ListPendingBlocks:output_type -> holdfast.v1.ListPendingBlocksResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_config_proto_init() }
@@ -1618,6 +1638,7 @@ func file_holdfast_v1_api_config_proto_init() {
 		(*CreateEnrollmentRequest_Reference)(nil),
 		(*CreateEnrollmentRequest_Key)(nil),
 		(*CreateEnrollmentRequest_OidcProvider)(nil),
+		(*CreateEnrollmentRequest_RouterKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

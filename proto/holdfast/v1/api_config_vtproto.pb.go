@@ -229,6 +229,15 @@ func (m *CreateEnrollmentRequest_OidcProvider) CloneVT() isCreateEnrollmentReque
 	return r
 }
 
+func (m *CreateEnrollmentRequest_RouterKey) CloneVT() isCreateEnrollmentRequest_Target {
+	if m == nil {
+		return (*CreateEnrollmentRequest_RouterKey)(nil)
+	}
+	r := new(CreateEnrollmentRequest_RouterKey)
+	r.RouterKey = m.RouterKey.CloneVT()
+	return r
+}
+
 func (m *CreateEnrollmentResponse) CloneVT() *CreateEnrollmentResponse {
 	if m == nil {
 		return (*CreateEnrollmentResponse)(nil)
@@ -803,6 +812,31 @@ func (this *CreateEnrollmentRequest_OidcProvider) EqualVT(thatIface isCreateEnro
 	}
 	if this.OidcProvider != that.OidcProvider {
 		return false
+	}
+	return true
+}
+
+func (this *CreateEnrollmentRequest_RouterKey) EqualVT(thatIface isCreateEnrollmentRequest_Target) bool {
+	that, ok := thatIface.(*CreateEnrollmentRequest_RouterKey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RouterKey, that.RouterKey; p != q {
+		if p == nil {
+			p = &EnrollmentKey{}
+		}
+		if q == nil {
+			q = &EnrollmentKey{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -1738,6 +1772,33 @@ func (m *CreateEnrollmentRequest_OidcProvider) MarshalToSizedBufferVT(dAtA []byt
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OidcProvider)))
 	i--
 	dAtA[i] = 0x22
+	return len(dAtA) - i, nil
+}
+func (m *CreateEnrollmentRequest_RouterKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CreateEnrollmentRequest_RouterKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RouterKey != nil {
+		size, err := m.RouterKey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x8a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x8a
+	}
 	return len(dAtA) - i, nil
 }
 func (m *CreateEnrollmentResponse) MarshalVT() (dAtA []byte, err error) {
@@ -2679,6 +2740,20 @@ func (m *CreateEnrollmentRequest_OidcProvider) SizeVT() (n int) {
 	_ = l
 	l = len(m.OidcProvider)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *CreateEnrollmentRequest_RouterKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RouterKey != nil {
+		l = m.RouterKey.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
 	return n
 }
 func (m *CreateEnrollmentResponse) SizeVT() (n int) {
@@ -4280,6 +4355,47 @@ func (m *CreateEnrollmentRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error
 			m.Secret = append(m.Secret[:0], dAtA[iNdEx:postIndex]...)
 			if m.Secret == nil {
 				m.Secret = []byte{}
+			}
+			iNdEx = postIndex
+		case 145:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouterKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Target.(*CreateEnrollmentRequest_RouterKey); ok {
+				if err := oneof.RouterKey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EnrollmentKey{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Target = &CreateEnrollmentRequest_RouterKey{RouterKey: v}
 			}
 			iNdEx = postIndex
 		default:
