@@ -40,7 +40,7 @@ func (c *Client) streamPages(ctx context.Context, request *apiv1.ListRequest, vi
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var stream *connect.ServerStreamForClient[apiv1.ListResponse]
-	if stream, err = c.pool.preferred.Load().config.StreamList(ctx, request); err != nil {
+	if stream, err = c.pool.preferred.Load().config.ListPages(ctx, request); err != nil {
 		return false, err
 	}
 	for stream.Receive() {

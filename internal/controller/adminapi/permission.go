@@ -34,7 +34,7 @@ type rule struct {
 // rules has every route. One that is absent is not served. The log restricts the
 // content of a write with PermissionSupport.
 var rules = map[string]rule{
-	apiv1connect.ConfigServiceStreamListProcedure:        {store.PermissionRead, onBoth},
+	apiv1connect.ConfigServiceListPagesProcedure:         {store.PermissionRead, onBoth},
 	apiv1connect.ConfigServiceListProcedure:              {store.PermissionRead, onBoth},
 	apiv1connect.ConfigServiceExplainProcedure:           {store.PermissionRead, onBoth},
 	apiv1connect.ConfigServiceApplyProcedure:             {store.PermissionSupport, onNetwork},

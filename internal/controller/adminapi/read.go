@@ -17,7 +17,7 @@ func newNotFound(kind apiv1.Kind, name string) *apierror.Error {
 	return apierror.New(apierror.NotFound, "%s %.256q does not exist", store.KindName(kind), name)
 }
 
-// streamedPageLength bounds the objects in one message of StreamList.
+// streamedPageLength bounds the objects in one message of ListPages.
 const streamedPageLength = 2000
 
 func (s *Server) authorizeList(ctx context.Context, request *apiv1.ListRequest) (*store.Snapshot, error) {
@@ -36,8 +36,8 @@ func (s *Server) authorizeList(ctx context.Context, request *apiv1.ListRequest) 
 	return snapshot, nil
 }
 
-// StreamList implements ConfigService. It sends at least one page for each kind.
-func (s *Server) StreamList(ctx context.Context, request *apiv1.ListRequest, stream *connect.ServerStream[apiv1.ListResponse]) error {
+// ListPages implements ConfigService. It sends at least one page for each kind.
+func (s *Server) ListPages(ctx context.Context, request *apiv1.ListRequest, stream *connect.ServerStream[apiv1.ListResponse]) error {
 	snapshot, err := s.authorizeList(ctx, request)
 	if err != nil {
 		return encodeError(err)

@@ -1530,13 +1530,12 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"identities\x12\x1d\n" +
 	"\n" +
 	"decided_ms\x18\a \x01(\x03R\tdecidedMs\x120\n" +
-	"\x13unblocked_namesakes\x18\x8c\x01 \x03(\tR\x12unblockedNamesakes2\xf7\x04\n" +
+	"\x13unblocked_namesakes\x18\x8c\x01 \x03(\tR\x12unblockedNamesakes2\xf6\x04\n" +
 	"\rConfigService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12Y\n" +
 	"\x0eResolveRequest\x12\".holdfast.v1.ResolveRequestRequest\x1a#.holdfast.v1.ResolveRequestResponse\x12;\n" +
-	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12C\n" +
-	"\n" +
-	"StreamList\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse0\x01\x12_\n" +
+	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12B\n" +
+	"\tListPages\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse0\x01\x12_\n" +
 	"\x10CreateEnrollment\x12$.holdfast.v1.CreateEnrollmentRequest\x1a%.holdfast.v1.CreateEnrollmentResponse\x12D\n" +
 	"\aExplain\x12\x1b.holdfast.v1.ExplainRequest\x1a\x1c.holdfast.v1.ExplainResponse\x12>\n" +
 	"\x05Block\x12\x19.holdfast.v1.BlockRequest\x1a\x1a.holdfast.v1.BlockResponse\x12b\n" +
@@ -1601,7 +1600,7 @@ var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	0,  // 13: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
 	2,  // 14: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
 	4,  // 15: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
-	4,  // 16: holdfast.v1.ConfigService.StreamList:input_type -> holdfast.v1.ListRequest
+	4,  // 16: holdfast.v1.ConfigService.ListPages:input_type -> holdfast.v1.ListRequest
 	6,  // 17: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
 	9,  // 18: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
 	12, // 19: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
@@ -1609,7 +1608,7 @@ var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	1,  // 21: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
 	3,  // 22: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
 	5,  // 23: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
-	5,  // 24: holdfast.v1.ConfigService.StreamList:output_type -> holdfast.v1.ListResponse
+	5,  // 24: holdfast.v1.ConfigService.ListPages:output_type -> holdfast.v1.ListResponse
 	7,  // 25: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
 	10, // 26: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
 	15, // 27: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse

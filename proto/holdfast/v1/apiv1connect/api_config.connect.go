@@ -46,9 +46,8 @@ const (
 	ConfigServiceResolveRequestProcedure = "/holdfast.v1.ConfigService/ResolveRequest"
 	// ConfigServiceListProcedure is the fully-qualified name of the ConfigService's List RPC.
 	ConfigServiceListProcedure = "/holdfast.v1.ConfigService/List"
-	// ConfigServiceStreamListProcedure is the fully-qualified name of the ConfigService's StreamList
-	// RPC.
-	ConfigServiceStreamListProcedure = "/holdfast.v1.ConfigService/StreamList"
+	// ConfigServiceListPagesProcedure is the fully-qualified name of the ConfigService's ListPages RPC.
+	ConfigServiceListPagesProcedure = "/holdfast.v1.ConfigService/ListPages"
 	// ConfigServiceCreateEnrollmentProcedure is the fully-qualified name of the ConfigService's
 	// CreateEnrollment RPC.
 	ConfigServiceCreateEnrollmentProcedure = "/holdfast.v1.ConfigService/CreateEnrollment"
@@ -70,7 +69,7 @@ type ConfigServiceClient interface {
 	ResolveRequest(context.Context, *v1.ResolveRequestRequest) (*v1.ResolveRequestResponse, error)
 	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
 	// Sends the result of List in pages, all from one snapshot. It takes no name. v0.4.1 lacks it.
-	StreamList(context.Context, *v1.ListRequest) (*connect.ServerStreamForClient[v1.ListResponse], error)
+	ListPages(context.Context, *v1.ListRequest) (*connect.ServerStreamForClient[v1.ListResponse], error)
 	// Needs quorum.
 	CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error)
 	Explain(context.Context, *v1.ExplainRequest) (*v1.ExplainResponse, error)
@@ -110,10 +109,10 @@ func NewConfigServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(configServiceMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
-		streamList: connect.NewClient[v1.ListRequest, v1.ListResponse](
+		listPages: connect.NewClient[v1.ListRequest, v1.ListResponse](
 			httpClient,
-			baseURL+ConfigServiceStreamListProcedure,
-			connect.WithSchema(configServiceMethods.ByName("StreamList")),
+			baseURL+ConfigServiceListPagesProcedure,
+			connect.WithSchema(configServiceMethods.ByName("ListPages")),
 			connect.WithClientOptions(opts...),
 		),
 		createEnrollment: connect.NewClient[v1.CreateEnrollmentRequest, v1.CreateEnrollmentResponse](
@@ -148,7 +147,7 @@ type configServiceClient struct {
 	apply             *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
 	resolveRequest    *connect.Client[v1.ResolveRequestRequest, v1.ResolveRequestResponse]
 	list              *connect.Client[v1.ListRequest, v1.ListResponse]
-	streamList        *connect.Client[v1.ListRequest, v1.ListResponse]
+	listPages         *connect.Client[v1.ListRequest, v1.ListResponse]
 	createEnrollment  *connect.Client[v1.CreateEnrollmentRequest, v1.CreateEnrollmentResponse]
 	explain           *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
 	block             *connect.Client[v1.BlockRequest, v1.BlockResponse]
@@ -182,9 +181,9 @@ func (c *configServiceClient) List(ctx context.Context, req *v1.ListRequest) (*v
 	return nil, err
 }
 
-// StreamList calls holdfast.v1.ConfigService.StreamList.
-func (c *configServiceClient) StreamList(ctx context.Context, req *v1.ListRequest) (*connect.ServerStreamForClient[v1.ListResponse], error) {
-	return c.streamList.CallServerStream(ctx, connect.NewRequest(req))
+// ListPages calls holdfast.v1.ConfigService.ListPages.
+func (c *configServiceClient) ListPages(ctx context.Context, req *v1.ListRequest) (*connect.ServerStreamForClient[v1.ListResponse], error) {
+	return c.listPages.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // CreateEnrollment calls holdfast.v1.ConfigService.CreateEnrollment.
@@ -232,7 +231,7 @@ type ConfigServiceHandler interface {
 	ResolveRequest(context.Context, *v1.ResolveRequestRequest) (*v1.ResolveRequestResponse, error)
 	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
 	// Sends the result of List in pages, all from one snapshot. It takes no name. v0.4.1 lacks it.
-	StreamList(context.Context, *v1.ListRequest, *connect.ServerStream[v1.ListResponse]) error
+	ListPages(context.Context, *v1.ListRequest, *connect.ServerStream[v1.ListResponse]) error
 	// Needs quorum.
 	CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error)
 	Explain(context.Context, *v1.ExplainRequest) (*v1.ExplainResponse, error)
@@ -268,10 +267,10 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(configServiceMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
-	configServiceStreamListHandler := connect.NewServerStreamHandlerSimple(
-		ConfigServiceStreamListProcedure,
-		svc.StreamList,
-		connect.WithSchema(configServiceMethods.ByName("StreamList")),
+	configServiceListPagesHandler := connect.NewServerStreamHandlerSimple(
+		ConfigServiceListPagesProcedure,
+		svc.ListPages,
+		connect.WithSchema(configServiceMethods.ByName("ListPages")),
 		connect.WithHandlerOptions(opts...),
 	)
 	configServiceCreateEnrollmentHandler := connect.NewUnaryHandlerSimple(
@@ -306,8 +305,8 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 			configServiceResolveRequestHandler.ServeHTTP(w, r)
 		case ConfigServiceListProcedure:
 			configServiceListHandler.ServeHTTP(w, r)
-		case ConfigServiceStreamListProcedure:
-			configServiceStreamListHandler.ServeHTTP(w, r)
+		case ConfigServiceListPagesProcedure:
+			configServiceListPagesHandler.ServeHTTP(w, r)
 		case ConfigServiceCreateEnrollmentProcedure:
 			configServiceCreateEnrollmentHandler.ServeHTTP(w, r)
 		case ConfigServiceExplainProcedure:
@@ -337,8 +336,8 @@ func (UnimplementedConfigServiceHandler) List(context.Context, *v1.ListRequest) 
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.List is not implemented"))
 }
 
-func (UnimplementedConfigServiceHandler) StreamList(context.Context, *v1.ListRequest, *connect.ServerStream[v1.ListResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.StreamList is not implemented"))
+func (UnimplementedConfigServiceHandler) ListPages(context.Context, *v1.ListRequest, *connect.ServerStream[v1.ListResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.ListPages is not implemented"))
 }
 
 func (UnimplementedConfigServiceHandler) CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error) {
