@@ -148,7 +148,7 @@ When the router became full, it also shed 1,300 opens in one step, and the devic
 | The same, with turns of up to 32 always allowed | 8 of 32 |
 | **The same, with turns of up to 16 always allowed** | **0 of 48** |
 
-The goodput of a real router under overload was not measured again.
+A real ingress at 0.15 of a core and 2 and 5 times 800 connects a second served 25 to 159% of that rate before, and 87 to 232% after, in four runs each on a busy machine.
 
 `TestRouterOverloadWithManyListenersEndsWithItsCause/egress` failed with 1 to 3 of 90 seeds. While a late queue drained, the level halved every 50 ms, the sources overshot, and that added a second of backlog.
 It now falls by at most a fifth while the backlog exceeds 0.5 s of work. With a bound of 1.8 s in place of the test's 2, 7 of 36 seeds failed before and none after. A lower floor on the target rate gained nothing.

@@ -99,3 +99,15 @@ holder when a listener's reachability changes. A router that becomes slow also s
 - `Evaluate` is 1.4% of a connect, so a cache of its decisions would gain too little for its risk.
 - Listing a device's services is below 1% with the 8 services of this benchmark. Thousands were not measured.
 - Ranking listeners and the probes of scoring did not show among the functions above 0.5% for each connect.
+
+## A second look at the capacity
+
+Again on a machine with a load average of 60 to 200, and with `--peers 1`. **The cause is still not proven,** because the same build's cost varied by half between runs.
+
+- At 2,000 connects a second with no throttle, one profile each, the ingress had 368 samples a second against 340 in v0.4.1. `Evaluate` is a quarter of the difference.
+- With `--cpu-share 0.15` the node is at 80 to 95% of its share at 900 a second. 204620c2 failed connects in 4 of 5 runs there, and v0.4.1 in 4 of 8.
+- At that share one cycle of the collector took 128 and 152 ms, and 63 and 88 in v0.4.1, every 2.6 to 2.9 s (one run each, both overloaded). A trace of the level shows 50 ms and more with no start, after which a level begins.
+  A limit of 100 ms on the p99 may therefore measure the collector, with a live heap of 4 to 5 MB. A least heap size would make cycles rarer, at that cost in every router's memory. It was not tried.
+- [The pipe of `AwaitInput`](wake-ups.md#the-pipe-that-woke-the-monitor-thread) was in both versions. The build without it takes 13% less at the ingress than 204620c2.
+- [A turn that outgrew the capacity](admission-by-credit-and-share.md) delayed established streams in the simulation. Under real overloads their p99 was 100, 106, 112 and 1,132 ms after that fix, and 139, 167, 268 and 1,859 before.
+- A herd of 4,000 took 8.1 s of CPU against 8.4 in v0.4.1. Both runs are void: the generator lagged by over 4 s.

@@ -48,3 +48,18 @@ All rows but the first predate the rule for input delay. In three later pairs at
 
 **The price:** a transit router with spare CPU spends about half as much again on each connect, here 14% of a core in place of 9%.
 So costs that are measured at a fixed rate below saturation rise, and capacity does not change.
+
+## The feedback
+
+Sharing writes lowered the CPU use below the threshold, which ended the sharing, so a router stayed at half a core with half of its frames waiting.
+A busy process now stays busy down to 40% of the threshold. In `TestSharedWritesDoNotEndTheirOwnCause`, where a shared frame costs half, 49% of the frames waited before, and over 95% do now.
+
+Four cores cannot bring a real router to half a core, so a throwaway build lowered the transit router's threshold to a tenth. `bench overload --node transit --peers 1 --rate 2500 --factor 0 --duration 4s`, alternately, at a load average of 200:
+
+| The transit router | µs a connect | Median connect, ms |
+|---|---|---|
+| Below its threshold | 66, 66, 55 | 4.3, 4.8, 6.7 |
+| Above it, with one threshold | 53, 55, 49 | 12, 8.2, 11 |
+| Above it, with two | 57, 56, 54 | 10, 9.4, 10 |
+
+That shows the price of sharing, about 5 ms for a seventh of the CPU. It does not show the feedback, because the router stayed above the threshold either way. The case of 16,000 connects a second was not run.
