@@ -25,9 +25,15 @@ const (
 	attributeSweepDelay = 100 * time.Millisecond
 	// maxSuspension keeps the reset after a real loss within 2 s.
 	maxSuspension = 1500 * time.Millisecond
+	// maxAbsence is how long a listener can have no router, and still get the statement of every loss in that time.
+	maxAbsence = protocol.KeySetLifetime * 3 / 4
 )
 
-var errAttributeRemoved = apierror.New(apierror.PermissionDenied, "the identity has lost an attribute that this stream presented")
+var (
+	errAttributeRemoved    = apierror.New(apierror.PermissionDenied, "the identity has lost an attribute that this stream presented")
+	errAttributeUnverified = apierror.New(apierror.Rejected,
+		"the host has had no router for over %s, and cannot verify the attributes that this stream presented", maxAbsence)
+)
 
 // attributeLoss is the newest AttributeStatement of an identity.
 type attributeLoss struct {
@@ -156,6 +162,26 @@ func (c *Conn) resetForLostAttribute(now clock.Instant) {
 	}
 	c.presented.suspendedUntil = 0
 	c.HandleChange()
+}
+
+// checkAbsence resets the streams that have presented an attribute, if the listener has had no router for maxAbsence.
+// It runs before each change of the routers, and with each audit.
+func (l *Listener) checkAbsence(now clock.Instant) {
+	checkedAt := l.endpoint.config.Clock.Now()
+	wasAbsent := checkedAt.Sub(l.routedAt) > maxAbsence
+	if len(l.routers) > 0 {
+		l.routedAt = checkedAt
+	}
+	if !wasAbsent {
+		return
+	}
+	// No audit updates routedAt while the listener has no stream, so a recent presentation is exempt.
+	cutoffMs := l.endpoint.trust.ClusterTime().Add(-maxAbsence).UnixMilli()
+	for _, host := range l.streams.CloneValues() {
+		if conn, isConn := host.Observer.(*Conn); isConn && conn.presented != nil && conn.presented.presentedAtMs < cutoffMs {
+			host.Fail(now, errAttributeUnverified)
+		}
+	}
 }
 
 // requestAttributes asks the egress of each path for the current statement of caller.

@@ -45,6 +45,7 @@ func (a *association) scheduleTimer() {
 }
 
 func (a *association) handleTimer(now clock.Instant) {
+	a.listener.checkAbsence(now)
 	if now >= a.expiresAt || a.streams.Len() == 0 {
 		a.listener.associations.Delete(a.associationKey)
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)

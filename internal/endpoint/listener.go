@@ -59,6 +59,8 @@ type Listener struct {
 	// service is 0 until SetServiceID.
 	service ids.Service
 	routers []ids.Router
+	// routedAt is when checkAbsence last found a router, on Config.Clock.
+	routedAt clock.Instant
 	// ranges is nil until AdoptRanges.
 	ranges            *wirev1.ServiceStatement
 	partialStatements []partialStatement
@@ -139,6 +141,7 @@ func (l *Listener) SetRouters(now clock.Instant, routers []ids.Router) {
 	if slices.Equal(routers, l.routers) {
 		return
 	}
+	l.checkAbsence(now)
 	l.routers = slices.Clone(routers)
 	l.endpoint.suspensions.repeatAudit(now)
 	visitInSteps(l.endpoint, now, &l.associations, stepSize, func(now clock.Instant, batch []*association) {

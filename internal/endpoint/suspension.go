@@ -132,6 +132,9 @@ func (t *suspensionTable) handleTimer(now clock.Instant) {
 	t.unaudited = ordered.Map[suspendedCallerKey, *suspendedCaller]{}
 	if now >= t.sweepAt {
 		t.sweepAt = now.Add(protocol.AuditInterval)
+		for _, listener := range t.endpoint.listeners.CloneValues() {
+			listener.checkAbsence(now)
+		}
 		t.enforceLimits(now)
 		due = t.callers.Values()
 	}
