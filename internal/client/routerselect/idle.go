@@ -15,6 +15,9 @@ const (
 	hostKeepalive = 2 * time.Second
 	// idleDelay is how long after the start of its last stream a device is not idle. A busy one so announces no change between streams.
 	idleDelay = protocol.DeviceKeepalive / 2
+	// periodicIdleDelay replaces idleDelay for a device whose streams start more often than it would ping.
+	// Idleness would save it few packets, and most of its dials after a router's failure would wait for the probe's timeout.
+	periodicIdleDelay = 2 * protocol.IdleKeepalive
 	// idleAnswerTimeout is how long a connection that has been idle may leave the ping of a new stream unanswered.
 	idleAnswerTimeout = time.Second
 	// natTimeoutTTL is how long a device remembers that the way to a router drops idle connections.
@@ -67,7 +70,13 @@ func (s *Selector) RecordStream(now clock.Instant) {
 	if now >= s.activeUntil {
 		s.Invalidate(now)
 	}
-	s.activeUntil = now.Add(idleDelay)
+	s.activeUntil = max(s.activeUntil, now.Add(idleDelay))
+	if interval := now.Sub(s.burstStartedAt); s.burstStartedAt == 0 || interval >= protocol.DeviceKeepalive {
+		if s.burstStartedAt != 0 && interval < protocol.IdleKeepalive {
+			s.activeUntil = now.Add(periodicIdleDelay)
+		}
+		s.burstStartedAt = now
+	}
 }
 
 // selectKeepalive returns the longest silence that the device should now announce to the router.

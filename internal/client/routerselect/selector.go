@@ -75,6 +75,8 @@ type Selector struct {
 	wokeAt clock.Instant
 	// activeUntil is the earliest time at which the device is idle.
 	activeUntil clock.Instant
+	// burstStartedAt is the start of the last burst, or 0. A burst is the streams that start within protocol.DeviceKeepalive.
+	burstStartedAt clock.Instant
 	// expectedCount counts the attempts that are likely to succeed soon.
 	expectedCount int
 	// err is the last failure of any router.

@@ -181,13 +181,30 @@ func TestIdleDeviceFailsOverAsFastAsBusyOne(t *testing.T) {
 	}
 }
 
+func TestPeriodicDialerLeavesFailedIngressBeforeItsNextDial(t *testing.T) {
+	s := newScript(t)
+	for range 2 {
+		s.runFor(20 * time.Second)
+		s.expectRequest(2 * time.Second)
+	}
+	s.runFor(15 * time.Second)
+	s.findRouter(1).crash(stateSilent)
+	s.runFor(25 * time.Second)
+	s.expectRequest(80 * time.Millisecond)
+	s.runFor(3 * protocol.IdleKeepalive)
+	counter := s.countPackets(s.client)
+	if s.runFor(5 * time.Minute); counter.packetCount > 5*10 {
+		t.Errorf("packet_count=%d in 5 minutes after the last dial, expected those of an idle device", counter.packetCount)
+	}
+}
+
 func TestIdleDeviceSendsNoEarlyDataToIngressThatHasFailed(t *testing.T) {
 	s := newScript(t, func(s *script) {
 		s.client.lineLatency = 20 * time.Millisecond
 		s.addDevice("alpha", 3, 4)
 	})
 	s.expectRequest(2 * time.Second)
-	s.runFor(15 * time.Second)
+	s.runFor(protocol.IdleKeepalive)
 	s.expectRequest(2 * time.Second)
 	s.runFor(15 * time.Second)
 	failed := s.findRouter(1)
