@@ -37,7 +37,8 @@ func enterNamespaces(t *testing.T) bool {
 	if output, err := exec.Command("unshare", append(unshare, "sh", "-c", probe)...).CombinedOutput(); err != nil {
 		t.Skipf("cannot make a TUN device in a network namespace, which needs root, /dev/net/tun, iproute2 and util-linux: %v: %s", err, output)
 	}
-	command := exec.CommandContext(t.Context(), "unshare", append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")...)
+	// Without setsid, a paused process gets SIGHUP from the kernel if the shell that started the test in the background exits.
+	command := exec.CommandContext(t.Context(), "unshare", append(unshare, "setsid", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")...)
 	command.Env = append(os.Environ(), namespaceVariable+"=1", "HOLDFAST_BINARY="+binaryPath, "PATH="+os.Getenv("PATH")+":/usr/sbin",
 		"http_proxy=", "https_proxy=", "HTTP_PROXY=", "HTTPS_PROXY=", "no_proxy=", "NO_PROXY=", "all_proxy=", "ALL_PROXY=")
 	output, err := command.CombinedOutput()
