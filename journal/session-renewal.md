@@ -49,3 +49,24 @@ That case is real. A restarted host, a host that takes over from a dead one, and
 
 - A stolen renewal secret opens later sessions for up to 8 hours, where a stolen session secret ended with its token. In return, the listener's key no longer opens the early data of most sessions.
 - A host keeps a secret and an account for 8 hours after a device's handshake, also for a process that has exited.
+
+## Review
+
+A language model that did not write the protocol reviewed it, by reading the code and with the three tests named here. No person has, and nothing is proven formally. It found no defect that needs a change.
+
+| Question | Result |
+|---|---|
+| Key separation | One HKDF call, salted with the header, yields three disjoint keys. The successor has its own label under the forward secret, beside those of streams. |
+| Nonce reuse | The key with the zero nonce seals one message, and has a random salt of 128 bits. A renewal's reply has no randomness, so its stream keys are safe only because a listener accepts each renewal once. |
+| Replay, of either copy of an open | The record of the session and the replacement of the secret happen in one hold of the lock. The record stops a replay, and after its removal the secret no longer decrypts it. `TestReplayedRenewalsDeliverNothingAndKeepChain` |
+| Concurrent sessions, reordered and lost replies | A device removes a secret before it uses it, and each handshake starts its own chain. So a late reply can only replace one valid secret with another. `TestOverlappingSessionsLeaveOnlySharedSecrets` |
+| Downgrade, forged promise | The request is inside the signed hello, and the promise inside the reply's associated data. `TestRouterCannotAlterRemoveOrAddPromise`. A router can force handshakes by dropping frames, which costs only CPU. |
+| Rekeyed or revoked device | The token must name the key that signed the handshake, and routers check the open's label as before. |
+| A lost renewal | The device repeats the same message, as it does a hello, so the outcome is the same. |
+
+Three differences from a handshake remain:
+
+- **`cluster step-time` past a secret's expiry.** A host that has learned the new time drops the secret, while a device with the old time still renews. That dial gets a notice, and with exclusive early data `OUTCOME_UNKNOWN`.
+  A handshake gets a refusal and is repeated after a login, but only if the host has dropped no session with a later token, which after such a step is rare at a busy host. So the listener's retention stays in cluster time.
+- **A host that is restored from a snapshot of its memory** can accept a recorded renewal again, and then reuses that stream's key and nonces, where a handshake would get a new forward secret. The sessions in the snapshot already had that weakness.
+- **A copy that a router has altered** gets a notice, where an altered hello is dropped and the other copy is used. That router could forge the notice anyway.

@@ -3,6 +3,8 @@ package endpoint
 import (
 	"errors"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -179,5 +181,60 @@ func TestDeviceBoundsItsRenewalSecrets(t *testing.T) {
 	n.run(secure.RenewalLifetime)
 	if n.logIn(device); len(device.renewals) > 0 {
 		t.Errorf("secret_count=%d after their lifetime", len(device.renewals))
+	}
+}
+
+// Each frame of every earlier session is replayed after each dial, also once the listener has forgotten that session.
+func TestReplayedRenewalsDeliverNothingAndKeepChain(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	frames := n.capture()
+	for index, interval := range []time.Duration{0, time.Second, time.Minute, 12 * time.Minute, 0, time.Hour} {
+		n.run(interval)
+		client, isRenewal := n.dialAfterLogin()
+		if !client.IsAccepted() || isRenewal != (index > 0) {
+			t.Fatalf("index=%d: is_renewal=%t error = %v", index, isRenewal, client.Err())
+		}
+		client.Abort(n.now)
+		for _, frame := range slices.Clone(*frames) {
+			n.deliver(frame)
+		}
+		if n.run(time.Second); len(n.accepted) != index+1 {
+			t.Fatalf("index=%d: accepted_count=%d, expected one for each dial", index, len(n.accepted))
+		}
+	}
+}
+
+// Sessions overlap, so replies of renewals and of handshakes overtake each other, and some dials are abandoned.
+func TestOverlappingSessionsLeaveOnlySharedSecrets(t *testing.T) {
+	for seed := range uint64(20) {
+		n, random := newNetwork(t, seed, Config{}), rand.New(rand.NewPCG(seed, 0))
+		n.intercept = func(frame *testFrame) bool {
+			if random.IntN(4) > 0 {
+				n.schedule(time.Duration(random.Int64N(int64(10*testRoundTrip))), func() { n.deliver(*frame) })
+			}
+			return false
+		}
+		var kept []*dial
+		for range 30 {
+			n.logIn(n.clients[0], testServiceID)
+			client := n.dial(DialOptions{EarlyData: []byte("print")})
+			if n.run(time.Duration(random.Int64N(int64(15 * testRoundTrip)))); random.IntN(5) == 0 {
+				client.vanish()
+			} else {
+				kept = append(kept, client)
+			}
+		}
+		n.intercept = nil
+		n.run(10 * time.Second)
+		for index, client := range kept {
+			if !client.IsAccepted() {
+				t.Errorf("seed=%d index=%d: error = %v", seed, index, client.Err())
+			}
+		}
+		for _, secret := range n.clients[0].renewals {
+			if promised := n.listener.renewals.byHandshake[secret.Handshake]; promised == nil || promised.RenewalSecret != secret {
+				t.Errorf("seed=%d: the device holds a secret that the listener lacks", seed)
+			}
+		}
 	}
 }

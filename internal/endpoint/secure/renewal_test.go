@@ -128,3 +128,22 @@ func BenchmarkSession(b *testing.B) {
 		})
 	}
 }
+
+func TestRouterCannotAlterRemoveOrAddPromise(t *testing.T) {
+	pair := newSessionPair(t)
+	for _, start := range []func() *ClientSession{pair.startHandshake, pair.startRenewal} {
+		client := start()
+		reply := pair.answerHello(client.ID, client.Hello())
+		size := len(reply.Handshake)
+		extended := bytes.Clone(reply.Handshake)
+		extended[size-expirySize] ^= 1
+		for _, handshake := range [][]byte{extended, reply.Handshake[:size-expirySize], append(bytes.Clone(reply.Handshake), extended[size-expirySize:]...)} {
+			altered := Envelope{Form: FormReply, Handshake: handshake, Counter: reply.Counter}
+			if err := altered.Parse(append(altered.AppendHeader(nil), reply.Body...)); err != nil || isAuthenticReply(client, 1, &altered) {
+				t.Errorf("size=%d: expected a well-formed reply that is not authentic: error = %v", len(handshake), err)
+			}
+		}
+		promised, _ := client.OpenReply(&Workspace{}, 1, reply)
+		pair.deviceSecret = *promised
+	}
+}
