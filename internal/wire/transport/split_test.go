@@ -480,3 +480,40 @@ func TestOnlyBulkOnALossyLineTriggersASplit(t *testing.T) {
 		})
 	}
 }
+
+func TestSplitHopSurvivesRandomFaults(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runVirtual(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 4))
+				drawDelay := func(limitMs int) time.Duration { return time.Duration(1+random.IntN(limitMs)) * time.Millisecond }
+				hop := newSplitHop(t, drawDelay(600), drawDelay(100), (*splitHop).enableBoth)
+				for range 40 {
+					end := []*splitEnd{hop.client, hop.server}[random.IntN(2)]
+					switch bulk := end.split.getBulk(); random.IntN(8) {
+					case 0:
+						if bulk != nil {
+							bulk.Close()
+						}
+					case 1:
+						hop.isBulkSilent.Store(random.IntN(3) == 0)
+					case 2:
+						hop.bulkLine.reverse.set(20e6, drawDelay(1000))
+					default:
+						end.requestSplit()
+					}
+					hop.sendMixedFrames(random, drawDelay(600))
+				}
+				time.Sleep(time.Minute)
+				hop.expectSplit(false)
+				for _, ends := range [][2]*splitEnd{{hop.client, hop.server}, {hop.server, hop.client}} {
+					for circuit := range ends[0].sentCounts {
+						ends[0].sendNext(circuit, 100, false)
+					}
+					time.Sleep(time.Second)
+					ends[1].expectAll(ends[0], true)
+				}
+			})
+		})
+	}
+}
