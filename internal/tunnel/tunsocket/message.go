@@ -3,6 +3,7 @@
 package tunsocket
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -58,6 +59,17 @@ type response struct {
 	ID      uint64 `json:"id"`
 	Error   string `json:"error"`
 	Network
+}
+
+// decode reads only the type of an unknown message, whose fields may have other JSON types than those of the same name here.
+func (r *response) decode(line []byte) error {
+	var header struct {
+		Type string `json:"type"`
+	}
+	if err := json.Unmarshal(line, &header); err != nil || !slices.Contains([]string{typeNetwork, typeDevice, typeProtected, typeError}, header.Type) {
+		return err
+	}
+	return json.Unmarshal(line, r)
 }
 
 // check refuses an empty string or null, which JSON decodes as the zero value of an address.

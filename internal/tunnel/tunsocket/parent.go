@@ -149,7 +149,7 @@ func (p *Parent) readResponses() error {
 	lines.Buffer(nil, maxMessageSize)
 	for lines.Scan() {
 		var received result
-		if err := json.Unmarshal(lines.Bytes(), &received.response); err != nil {
+		if err := received.decode(lines.Bytes()); err != nil {
 			return fmt.Errorf("the parent's message is invalid: %w", err)
 		}
 		if err := p.handleResponse(received, input); err != nil {
