@@ -71,6 +71,25 @@ A first sketch sent the fence through the circuit's own queue. One identity with
 - **A clean line can split,** because an overflow of its queue is a loss too. The second connection's slow start then overflows it once more.
 - Splitting every hop with bulk was not built. Without loss it gains nothing, and this rule leaves loopback and data centers as they were.
 
+### What a review found
+
+| Bug | Cause | Rule |
+|---|---|---|
+| A closing end delivered 1 of its 50 queued frames | It refused to answer the peer's release, and that error closed the bulk connection | A closing hop still answers |
+| A circuit's frames arrived out of order | A notice of an earlier bulk connection arrived late and closed the present one, which the peer still read | Each end that closes one sends the notice |
+| A peer that did not read could grow a router's output without limit | Each request and notice earned an offer, which no window bounds | Offers have the bound of fences |
+
+Real processes then carried verified data in both directions over 20 Mbit/s, 50 ms and 1% loss, on a device's hop and on a link. No byte was wrong, and only a block ended a stream. These are single runs.
+
+| Fault | Longest pause |
+|---|---|
+| The bulk connection alone is black-holed | 4 s for transfers, and 3.3 s for a connect with a request of 9 KB. Echoes stayed below 0.7 s. With one connection, a device moved to its standby within 0.7 s. |
+| The main connection alone | 1 s for a device's echoes, whose pings need an answer on it. 5.7 s when both links of a site lost theirs. |
+| A process is paused for 6 s | 6.6 s |
+| A new address | Below 1 s for a device's transfers, and 8.5 s for a site's router |
+
+A peer with the default delay of acknowledgments makes the short timeout expire on a clean line too: a router repeated 3 of 138 sparse segments to a device of v0.4.1.
+
 ## What the rest would need
 
 None of these was built or measured.

@@ -27,3 +27,5 @@ Calls to the OIDC provider were exempted by destination, which a parent cannot d
 ## Limits
 
 Nothing has run on a device. The test's parent marks sockets and replaces devices as Android documents it, and under qemu-user the names of routers are not looked up, since the test uses addresses.
+
+A review with a parent written from the guide alone found one bug: a message of unknown type ended the tunnel if it reused a field's name with another JSON type. The type is now decoded first.
