@@ -61,6 +61,8 @@ type Listener struct {
 	routers []ids.Router
 	// routedAt is when checkAbsence last found a router, on Config.Clock.
 	routedAt clock.Instant
+	// isSuspensionUnaudited is from SetSuspensionAudited.
+	isSuspensionUnaudited bool
 	// ranges is nil until AdoptRanges.
 	ranges            *wirev1.ServiceStatement
 	partialStatements []partialStatement

@@ -74,9 +74,12 @@ type suspensionTable struct {
 	timer   clock.Timer
 }
 
-// computeResumeExtension is 0 for a stream that the application does not have.
+// SetSuspensionAudited says whether any of the listener's routers is newer than v0.4.1, and so reports the revocation of a suspended stream.
+func (l *Listener) SetSuspensionAudited(isAudited bool) { l.isSuspensionUnaudited = !isAudited }
+
+// computeResumeExtension is 0 for a stream that the application does not have, or that no revocation would reach.
 func (h *hostEnd) computeResumeExtension() time.Duration {
-	if !h.IsAccepted() || h.HasEnded() {
+	if !h.IsAccepted() || h.HasEnded() || h.listener.isSuspensionUnaudited {
 		return 0
 	}
 	return protocol.ComputeResumeExtension(h.listener.ranges.GetResumeTimeoutMs())

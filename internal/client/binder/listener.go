@@ -220,12 +220,15 @@ func (l *Listener) reconcileBindings(now clock.Instant) {
 // updateRouters tells the endpoint which routers carry frames. Silent ones are left out while another answers.
 func (l *Listener) updateRouters(now clock.Instant) {
 	hasAnswering := slices.ContainsFunc(l.bindings.Values(), func(b *binding) bool { return b.isOffered() && !b.attachment.IsSuspect() })
-	routers := make([]ids.Router, 0, 4)
+	routers, isAudited := make([]ids.Router, 0, 4), false
 	for _, b := range l.bindings.Values() {
 		if b.isBound && (!b.attachment.IsSuspect() || !hasAnswering) {
 			routers = append(routers, b.attachment.RouterID())
+			// Only v0.4.1 announces no such limit.
+			isAudited = isAudited || b.attachment.Welcome().GetMaxKeepaliveMs() != 0
 		}
 	}
+	l.endpoint.SetSuspensionAudited(isAudited || len(routers) == 0)
 	l.endpoint.SetRouters(now, routers)
 }
 

@@ -261,6 +261,17 @@ func TestIdleHostStaysReachableBehindNAT(t *testing.T) {
 	}
 }
 
+// removeMaxKeepalive makes a Welcome that of v0.4.1, and reports whether sent is one.
+func removeMaxKeepalive(sent *frame) (isWelcome bool) {
+	message := new(wirev1.EdgeMessage)
+	if sent.kind != protocol.FrameMessage || message.UnmarshalVT(sent.payload) != nil || message.GetWelcome() == nil {
+		return false
+	}
+	message.GetWelcome().MaxKeepaliveMs = 0
+	sent.payload = encode(message)
+	return true
+}
+
 // A router of v0.4.1 disconnects a device after protocol.DeviceKeepalive, whatever that announces.
 func TestIdleDeviceKeepsKeepaliveOfPreviousRelease(t *testing.T) {
 	var pingedAt clock.Instant
@@ -268,10 +279,7 @@ func TestIdleDeviceKeepsKeepaliveOfPreviousRelease(t *testing.T) {
 	s := newScript(t, func(s *script) {
 		s.client = s.addDevice("", 1)
 		s.findRouter(1).filter = func(conn *connection, sent frame) {
-			message := new(wirev1.EdgeMessage)
-			if conn.peer.owner == s.client.process && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil && message.GetWelcome() != nil {
-				message.GetWelcome().MaxKeepaliveMs = 0
-				sent.payload = encode(message)
+			if conn.peer.owner == s.client.process && removeMaxKeepalive(&sent) {
 				longestSilence, pingedAt = max(longestSilence, s.now.Sub(cmp.Or(pingedAt, s.now))), s.now
 			}
 			conn.queue(sent)

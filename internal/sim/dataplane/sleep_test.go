@@ -323,3 +323,25 @@ func TestRevocationEndsResumableStreamOfAddressableHost(t *testing.T) {
 		})
 	}
 }
+
+// An egress of v0.4.1 takes itself for the ingress of a suspended stream, and so may never report a revocation.
+func TestHostWithOnlyRoutersOfPreviousReleaseSuspendsNoStream(t *testing.T) {
+	for _, previousIDs := range [][]int{{3}, {3, 4}} {
+		t.Run(fmt.Sprint("previous_routers=", previousIDs), func(t *testing.T) {
+			s := newScript(t)
+			for _, p := range s.listRouters(previousIDs...) {
+				p.filter = func(conn *connection, sent frame) {
+					if conn.peer.owner == s.host.process {
+						removeMaxKeepalive(&sent)
+					}
+					conn.queue(sent)
+				}
+			}
+			opened := s.openResumableStream(protocol.MaxResumeTimeout)
+			s.client.suspend()
+			if s.runFor(time.Minute); opened.hosts[0].stream.HasEnded() != (len(previousIDs) == 2) {
+				t.Errorf("error = %v, expected a reset only if no router is newer", opened.hosts[0].err)
+			}
+		})
+	}
+}
