@@ -68,7 +68,7 @@ One ping is three packets, and a device has two connections. So 12 a minute, wit
 | `tunnel` with a standby | 39.3 | 11.4 on an overloaded machine; 8.3 over 65 s; 8.0 simulated |
 | `tunnel --serve` with an addressable service, two routers | | 10.4, 10.7, 10.8; 12.1, 13.0 and 17.8 on an overloaded machine, whose routers reported stalls |
 
-The cost is that a failure stays unnoticed for longer. The ping that announces the shorter keepalive at the next dial therefore starts the failure detector, on the standby too:
+The cost is that a failure stays unnoticed for longer ([a later change](#an-independent-test) removed that for frequent dialers). The ping that announces the shorter keepalive at the next dial therefore starts the failure detector, on the standby too:
 
 | Simulated time to the first reply, after a silent failure | Device with a stream, right after it | Idle device, right after it | Idle, 20 s later |
 |---|---|---|---|
@@ -96,3 +96,22 @@ One failure was not enough evidence: each change of address looks the same.
   Three pings at 0 to 100 ms left 2 of 400: one because a router that said that it was late had its delay excused, and one device that left after the stalls had ended, during its own hold time.
   With those fixed, 1 of 340 devices still moved, because a gap of about 0 or 100 ms meets the same phase of a CPU quota. Gaps of 25 to 75 ms left none. A move takes about as long as before, because its random delay is shorter.
 - `TestSiteWithoutControllerServesNewClient` failed in 18 of 80. A router indexed its own listeners at the first heartbeat after it had lost its controllers, and refused a dial before that. It now builds the index when it needs it: 0 of 80.
+
+## An independent test
+
+A language model that did not write this work tested it.
+
+- **A stream resumed with a lost attribute** if its addressable host had been absent for over 20 minutes, because controllers sign the statement of a loss only for that long. Before, no stream outlasted such an absence.
+  Signing for 80 minutes would still miss two ends that are suspended together, whose timeouts stand still. So a listener that has had no router for 15 minutes, on the boot clock, resets the streams that have presented an attribute.
+  Others, and all streams of a host that only lacks controllers, are not affected.
+- **A block did not reach a suspended stream through egresses of v0.4.1,** with real processes. Such an egress takes itself for the ingress, and if the client may not use it, that denial hides the block.
+  A host whose routers are all that old now gives no extension.
+- **The p90 of 235 ms** was the probe's timeout of 100 ms, paid by each device whose first dial after the failure came before its next ping. A shorter timeout would move devices off routers that are only busy, and a distant device has no standby to tell it.
+  But those devices dialed every 20 s, and each dial costs two pings, so idleness saved them almost nothing. A device whose bursts of streams start less than 55 s apart now keeps the short keepalive for 110 s.
+  On three seeds, p90 is 135, 155 and 135 ms, and 195, 365 and 195 ms with the standby lost too. p99 and the idle rates are unchanged. One dial in 50 s costs five pings in place of two. A device that dials more rarely still pays the 100 ms.
+- **The ssh test had failed once** with a broken session and a tunnel that logged no exit. If the shell that started the test in the background exits during the pause, the process group is orphaned, and the kernel sends it SIGHUP.
+  Doing that on purpose gave the same symptoms. The namespaces now have their own session, and the test passes under that treatment.
+- **A print job had once taken over 30 s** while 44 simulator processes ran on the test's three cores. Each has its own session, and so its own share under the kernel's autogroup scheduling, while the test's 13 processes share one: 0.07 cores.
+  Beside 44 such busy loops, jobs took 12 and 29 s and arrived whole, and 43 ms after the loops had ended.
+
+Real processes lost or repeated no byte of three streams over six pauses of 5 to 30 s, each with a router's restart. A client of v0.4.1 resumed after 50 s. A host of v0.4.1, and one that had restarted, reset their streams.

@@ -328,15 +328,16 @@ func TestRevocationEndsResumableStreamOfAddressableHost(t *testing.T) {
 func TestHostWithOnlyRoutersOfPreviousReleaseSuspendsNoStream(t *testing.T) {
 	for _, previousIDs := range [][]int{{3}, {3, 4}} {
 		t.Run(fmt.Sprint("previous_routers=", previousIDs), func(t *testing.T) {
-			s := newScript(t)
-			for _, p := range s.listRouters(previousIDs...) {
-				p.filter = func(conn *connection, sent frame) {
-					if conn.peer.owner == s.host.process {
-						removeMaxKeepalive(&sent)
+			s := newScript(t, func(s *script) {
+				for _, p := range s.listRouters(previousIDs...) {
+					p.filter = func(conn *connection, sent frame) {
+						if conn.peer.owner.device != nil {
+							removeMaxKeepalive(&sent)
+						}
+						conn.queue(sent)
 					}
-					conn.queue(sent)
 				}
-			}
+			})
 			opened := s.openResumableStream(protocol.MaxResumeTimeout)
 			s.client.suspend()
 			if s.runFor(time.Minute); opened.hosts[0].stream.HasEnded() != (len(previousIDs) == 2) {
