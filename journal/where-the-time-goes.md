@@ -63,3 +63,8 @@ The wake-ups and the bursts above, and steal time: 15 cores on average, and up t
 
 A loss is now announced once for an egress, and ingresses index their routes. Only 4,000 routers can show whether the return of a region still feeds on itself, and what the fire's tail is without the burst of records.
 Fixed before the run: the same scenario and placement at scale 1, seed 112, once, with a profile for each window. No machine is replaced for its steal time.
+
+## Question for the third run
+
+In the second run every failed connect was on an access machine that had run out of processors for a few seconds. An ingress with few dials now sheds none, which only the deterministic simulation has shown.
+Does any connect still fail on such a machine, and what uses its processors in the 10 s after the fire? The same placement, seed 113, once, with profiles of those 10 s.
