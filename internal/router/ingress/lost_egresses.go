@@ -27,8 +27,15 @@ func (l egressLosses) isLostSince(record *discovery.Record, since clock.Instant)
 	return isLost && lostAt >= since
 }
 
+// mayBeLostSince is isLostSince, and also true if such a loss would have expired.
+func (l egressLosses) mayBeLostSince(now clock.Instant, record *discovery.Record, since clock.Instant) bool {
+	return isLossExpired(now, since) || l.isLostSince(record, since)
+}
+
+func isLossExpired(now, lostAt clock.Instant) bool { return now.Sub(lostAt) >= protocol.AuditInterval }
+
 func (l egressLosses) removeExpired(now clock.Instant) {
-	maps.DeleteFunc(l, func(_ egressProcess, lostAt clock.Instant) bool { return now.Sub(lostAt) >= protocol.AuditInterval })
+	maps.DeleteFunc(l, func(_ egressProcess, lostAt clock.Instant) bool { return isLossExpired(now, lostAt) })
 }
 
 // applyLostEgresses has the effect of a lost record for each terminator of lost. It visits only their listeners.

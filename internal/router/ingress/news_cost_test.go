@@ -153,6 +153,18 @@ func TestLostEgressRetainsListenersOfItsIncarnationUntilTheirRecordsReturn(t *te
 	}
 }
 
+// An egress that was only cut off returns with the same incarnation and versions, so its records equal those from before the loss.
+func TestEgressReturnsAfterItsLossHasExpired(t *testing.T) {
+	s, _ := newIdleTicket(t)
+	s.announceRecords(newRecord(1, 1))
+	s.announceLostEgress(1)
+	s.runFor(protocol.AuditInterval)
+	s.ingress.tickets.sweep(s.now)
+	if s.announceRecords(newRecord(1, 1)); !slices.Equal(s.listOnline(), []ids.Binding{1}) {
+		t.Errorf("online = %v, expected listener 1", s.listOnline())
+	}
+}
+
 func TestLivenessThatHasPassedReplyWinsWithoutNewRequest(t *testing.T) {
 	lost := newRecord(1, 1)
 	lost.Liveness = discovery.Lost

@@ -55,7 +55,8 @@ func (n *serviceNews) findNews(record *discovery.Record) int {
 // skipCopy reports whether record repeats the last announcement of its terminator, as every further controller's does. It then only records its time.
 func (s *service) skipCopy(now clock.Instant, record *discovery.Record) bool {
 	index := s.findNews(record)
-	if index < 0 || !record.EqualVT(s.news[index].announced) || s.cache.losses.isLostSince(record, s.news[index].receivedAt) {
+	// An egress that was only cut off returns with the records that it had.
+	if index < 0 || !record.EqualVT(s.news[index].announced) || s.cache.losses.mayBeLostSince(now, record, s.news[index].receivedAt) {
 		return false
 	}
 	s.news[index].receivedAt = now
