@@ -52,6 +52,8 @@ a reader whose socket is never empty could starve the others on one core. So a r
 
 After each turn of 8 opens, `overload.AwaitInput` created a pipe and closed it. Those are ordinary system calls, and each wakes Go's monitor thread, which then polls every 20 µs for a while.
 In a profile of a transit router at 3,000 connects a second, that thread had 28% of the samples and `AwaitInput` 11%. On Linux it now writes to a pooled eventfd with one raw call, and the thread has under 2% of an ingress's.
+
+The pool was first a `sync.Pool`. That keeps an eventfd for each processor and each concurrent caller until two collections, which take an idle process four minutes: after the busy processes of test/promises, at GOMAXPROCS=32, a router held up to 61. Two are now kept, and a further caller closes its own. One eventfd for all callers would make each wait for the poll of another, which lengthens the rounds that the scheduler measures, so it was not built.
 A socket's read is an ordinary call after four that found data, where it was one after each large read.
 
 `bench overload --node transit --peers 1 --rate 3000 --factor 0 --duration 5s`, alternately, on 4 cores at a load average of 200. The later build has the other changes of that day too.
