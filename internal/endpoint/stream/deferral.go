@@ -13,8 +13,8 @@ import (
 // requester's timeout: if it is lost, the requester pings, and the reply is sent again.
 // Its own acknowledgment waits for the next request or for the close.
 //
-// The close of a stream that has nothing left to deliver leaves at once, because the process may exit next.
-// From the ingress on it travels in the background class, as does its acknowledgment.
+// The close of a stream that has nothing left to deliver travels as data, because the server may act on EOF.
+// Only its acknowledgment is in the background class.
 const (
 	// maxDeferredSize bounds a reply with FlagAckLater.
 	maxDeferredSize = 2 << 10

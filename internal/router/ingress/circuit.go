@@ -89,7 +89,9 @@ func (c *circuit) closeTowardClient(now clock.Instant, reason *apiv1.Error) {
 // remove forgets the circuit. reason is nil if its stream ended or moved, and its last frames must still be sent.
 func (c *circuit) remove(now clock.Instant, reason *apiv1.Error) {
 	client, target := c.client, c.listener
-	if reason != nil && !c.isClosing {
+	// A client may exit right after its close. Any other reason, such as a revocation, drops what is queued.
+	isCloseQueued := c.isClosing && c.client.isDetached
+	if reason != nil && !isCloseQueued {
 		client.links.DropFlow(c.path, protocol.Flow{Ingress: client.Self, Identity: client.identity, Circuit: c.sequence})
 	}
 	if reason != nil {
@@ -118,9 +120,8 @@ func (c *circuit) sendForward(now clock.Instant, flags protocol.Flags, channel *
 		return
 	}
 	c.sentBytes += uint64(len(segment))
-	if c.isClosing = flags == protocol.FlagFinal && !channel.IsOpen; c.isClosing {
-		flags = protocol.FlagBackground
-	}
+	c.isClosing = flags == protocol.FlagFinal && !channel.IsOpen
+	flags &^= protocol.FlagFinal
 	if channel.IsOpen || isRepair {
 		c.isAwaited = true
 		target.awaitAnswer(now)
@@ -276,11 +277,13 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 		c.sendRouted(flags)
 	}
 	t.sendLoad(now, c.client, c.listener, flow, flags)
-	if flags&protocol.FlagFinal != 0 && !c.listener.hasEgress(path) {
-		flags &^= protocol.FlagFinal
+	isFinal := flags&protocol.FlagFinal != 0 && c.isClosing && c.listener.hasEgress(path)
+	if flags &^= protocol.FlagFinal; isFinal {
+		// In the background class it could be overtaken by the CloseChannel that answers a repeated close.
+		flags = protocol.FlagFinal
 	}
 	c.client.conn.Send(flow, protocol.FrameChannel, flags, channel.Append(t.scratch[:0]), segment)
-	if flags&protocol.FlagFinal != 0 {
+	if isFinal {
 		c.remove(now, nil)
 	} else if flags&protocol.FlagBackground == 0 && channel.Route != protocol.RouteLearned && c.listener.routes.isAvoided(now, int(channel.Route)) {
 		c.leaveSlowRoute(now, int(channel.Route))

@@ -48,13 +48,13 @@ func (c *circuit) notifyListener(now clock.Instant, reason *apiv1.Error, resumeT
 }
 
 // reportLostClient is notifyListener for a client that has disconnected. On the other route the report
-// could overtake a close in the background class, and the host would then reset a stream that is complete.
+// could overtake the client's close, and the host would then reset a stream that is complete.
 func (c *circuit) reportLostClient(now clock.Instant, reason *apiv1.Error, resumeTimeout time.Duration) {
 	if !c.isClosing {
 		c.notifyListener(now, reason, resumeTimeout)
 		return
 	}
-	delay := time.Duration(c.path.Len()+1) * protocol.MaxBackgroundDelay
+	const delay = time.Second
 	c.client.ingress.runAt(now.Add(delay), func(now clock.Instant) {
 		if !c.listener.isDeleted() {
 			c.notifyListener(now, reason, max(resumeTimeout-delay, protocol.HeartbeatInterval))

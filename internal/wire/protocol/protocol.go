@@ -66,8 +66,8 @@ const (
 	FlagPing
 	// FlagSheddable lets a backlogged hop drop the frame. It marks the few that it sends. An egress sets it toward a host.
 	FlagSheddable
-	// FlagFinal marks a client's close that nothing waits for, which its ingress passes on as background.
-	// It also marks the host's acknowledgment, after which the circuit carries nothing. See Welcome.ends_final_circuits.
+	// FlagFinal marks a client's close that has nothing left to deliver, as far as the ingress, and the host's
+	// acknowledgment of it. The two together end the circuit at the ingress. See Welcome.ends_final_circuits.
 	FlagFinal
 )
 
