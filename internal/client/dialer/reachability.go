@@ -65,9 +65,14 @@ func (t *target) setReachability(now clock.Instant, reachability *wirev1.Reachab
 
 // markUnreachableCircuits takes a notice from a router that is no longer the ingress.
 func (dialer *Dialer) markUnreachableCircuits(now clock.Instant, a *routerselect.Attachment, notice *wirev1.Reachability) {
-	for _, c := range dialer.getTable(a).channels.Values() {
+	for _, c := range dialer.getTable(a).channels.CloneValues() {
 		if c.remote.ServiceId == notice.GetServiceId() && c.remote.HostName == notice.GetHost() {
-			c.isReportedUnreachable = slices.Contains(notice.GetSilent(), c.remote.Binding) || slices.Contains(notice.GetGone(), c.remote.Binding)
+			isGone := slices.Contains(notice.GetGone(), c.remote.Binding)
+			c.isReportedUnreachable = isGone || slices.Contains(notice.GetSilent(), c.remote.Binding)
+			// The dial asks the present ingress where its named host is, as after needsNewLocation.
+			if isGone && c.dial != nil && c.dial.Host != "" {
+				c.stream.Fail(now, c.remote.newSilenceError())
+			}
 			dialer.Invalidate(now)
 		}
 	}

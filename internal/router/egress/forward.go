@@ -35,9 +35,12 @@ func (e *Egress) forwardFrame(now clock.Instant, flags protocol.Flags, header *p
 	switch {
 	case bound == nil || header.Kind == protocol.KindOpen && !e.hasValidPass(bound, header):
 		e.replyNoListener(now, header)
+	case bound.isUnresponsive && (header.Kind == protocol.KindOpen || flags&protocol.FlagSheddable != 0):
+		e.replyNoListener(now, header)
 	case !header.HasAuthorization() || e.admitSegment(now, bound, flags, header, body):
 		bound.host.conn.Send(header.Flow(), protocol.FrameRouted, flags, header.Append(e.scratch[:0]), body)
-		if header.Kind == protocol.KindOpen {
+		// An open may take only the other egress, but the ingress's probes take both.
+		if header.Kind == protocol.KindOpen || bound.host.monitor.isIdle && flags&protocol.FlagSheddable != 0 {
 			e.hastenProbe(now, bound.host)
 		}
 	}

@@ -51,6 +51,8 @@ type hostMonitor struct {
 	state     probeState
 	// isIdle is from SetHostIdle.
 	isIdle bool
+	// silentSampleCount counts the failed probes since heardAt.
+	silentSampleCount int
 }
 
 type probeState uint8
@@ -122,6 +124,7 @@ func (e *Egress) handleMonitorTimer(now clock.Instant, host *Host) {
 	}
 	monitor.state = probeFailed
 	e.Timers.Schedule(&monitor.timer, now.Add(silenceSampleInterval))
+	e.recordSilence(now, host)
 	isBusy := now < monitor.fullUntil && now.Sub(monitor.heardAt) < score.MaxDelay/2
 	if !isBusy && monitor.score.RecordFailure(now) {
 		e.announceVerdict(now, host)
@@ -139,7 +142,7 @@ func (e *Egress) sendProbe(host *Host) {
 
 // takeProbeAnswer sees each frame from host, and reports whether it is addressed to its monitor.
 func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol.Header, body []byte) bool {
-	host.monitor.heardAt = now
+	e.recordFrame(now, host)
 	if !header.IsLocalMessage() {
 		return false
 	}

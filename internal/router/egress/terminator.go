@@ -58,6 +58,8 @@ type terminator struct {
 	// isStatementOutdated says that the host's last bind was answered by a controller that
 	// had not applied every announced change, so the host may hold the service's old addresses.
 	isStatementOutdated bool
+	// isUnresponsive says that presence.Online is false only until the host's next frame.
+	isUnresponsive bool
 }
 
 // Bind adds or updates a terminator that grant allows. grant is nil for one that the router hosts.
@@ -97,7 +99,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 	if !presence.EqualVT(bound.presence) {
 		e.queuePresence(now, presence)
 	}
-	bound.presence, bound.serviceName = presence, serviceName
+	bound.presence, bound.serviceName, bound.isUnresponsive = presence, serviceName, false
 	bound.host = host
 	host.terminators.Set(binding, bound)
 	e.inheritHostedBinding(now, bound)
@@ -119,7 +121,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 // requestRebind makes a device repeat its bind, whose reply has the service's addresses and ports.
 func (t *terminator) requestRebind() {
 	t.isStatementOutdated = false
-	if t.presence.HostId != 0 && t.presence.Online {
+	if t.presence.HostId != 0 && (t.presence.Online || t.isUnresponsive) {
 		t.host.conn.SendMessage(protocol.Flow{}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Rebind{Rebind: &wirev1.Rebind{Binding: t.presence.Binding}}})
 	}
 }
@@ -155,8 +157,7 @@ func (e *Egress) Detach(now clock.Instant, host *Host, wasClosedByHost bool) {
 }
 
 func (e *Egress) recordExit(now clock.Instant, bound *terminator) {
-	e.unannouncedExits[bound.own.binding] = true
-	e.Timers.ScheduleBy(&e.exitTimer, now.Add(exitNoticeDelay))
+	e.scheduleExitNotice(now, bound.own.binding)
 	if len(e.exited) >= MaxTerminatorCount {
 		clear(e.exited)
 	}
@@ -164,7 +165,7 @@ func (e *Egress) recordExit(now clock.Instant, bound *terminator) {
 }
 
 func (e *Egress) takeOffline(now clock.Instant, bound *terminator) {
-	if bound.presence.Online {
+	if bound.isUnresponsive = false; bound.presence.Online {
 		bound.presence = bound.presence.CloneVT()
 		bound.presence.Online = false
 		e.queuePresence(now, bound.presence)
