@@ -159,8 +159,10 @@ func (r *Replica) commitTransfer(now clock.Instant, finished *transfer) {
 	if startsEpoch || finished.isReset {
 		// A transfer that started earlier has the wrong base.
 		r.transfer = nil
+	} else {
+		head = r.continueHead(head)
 	}
-	r.applied.addSpan(heldIndex, head.LossIndex, finished.lostRows)
+	r.applied.addSpan(heldIndex, finished.head.LossIndex, finished.lostRows)
 	if finished.hasChangedServices {
 		r.services = nil
 	}
@@ -170,6 +172,19 @@ func (r *Replica) commitTransfer(now clock.Instant, finished *transfer) {
 	if r.head, r.records = head, finished.records; r.pending.index <= head.Index {
 		r.pending = losses{}
 	}
+}
+
+// continueHead returns next with the change index and the loss index of r, unless next has a later one than r's index.
+// Both are upper bounds, which differ between controllers after a restart. A router scans its state whenever one changes.
+func (r *Replica) continueHead(next *wirev1.FeedHead) *wirev1.FeedHead {
+	next = next.CloneVT()
+	if next.ChangeIndex <= r.Index() {
+		next.ChangeIndex = r.ChangeIndex()
+	}
+	if next.LossIndex <= r.Index() {
+		next.LossIndex = r.AppliedLossIndex()
+	}
+	return next
 }
 
 // RemoveExpired must be called at least once a minute.

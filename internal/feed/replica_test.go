@@ -304,3 +304,21 @@ func BenchmarkEvaluate(b *testing.B) {
 		}
 	}
 }
+
+// A controller that has loaded a snapshot announces its last change as a loss, and the others announce the true one.
+func TestRestartedControllerAnnouncesNoNewLoss(t *testing.T) {
+	f := newWarehouse(t)
+	f.put(newService("mail", "mail"))
+	f.synchronize()
+	lossIndex, version := f.replica.LossIndex(), f.replica.Version()
+	f.controller = f.controller.reload(f.replica.Index())
+	f.put(newIdentity("printer"))
+	f.synchronize()
+	if f.replica.LossIndex() != lossIndex || f.replica.Version() != version {
+		t.Errorf("loss_index=%d version=%d, expected %d and %d", f.replica.LossIndex(), f.replica.Version(), lossIndex, version)
+	}
+	f.commit(newDeletion(apiv1.Kind_KIND_POLICY, "wms"))
+	if f.synchronize(); f.replica.LossIndex() != f.replica.Index() {
+		t.Errorf("loss_index=%d after a deletion, expected %d", f.replica.LossIndex(), f.replica.Index())
+	}
+}
