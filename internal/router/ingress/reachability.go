@@ -50,7 +50,7 @@ const (
 type listenerMonitor struct {
 	state     reachability
 	changedAt clock.Instant
-	// timer runs checkReachability. It is scheduled while an answer is awaited, and while the listener is unreachable.
+	// timer runs checkReachability. It is scheduled while an answer is awaited, and while the listener is unreachable and not dormant.
 	timer clock.Timer
 	// firstProbeAt and lastProbeAt are when the probes left that no frame has followed, or 0.
 	firstProbeAt, lastProbeAt clock.Instant
@@ -201,7 +201,7 @@ func (l *listener) checkReachability(now clock.Instant) {
 		}
 		closeAt = clock.Never
 	}
-	if l.isDeleted() {
+	if l.isDormant() || l.isDeleted() {
 		return
 	}
 	// A controller announces the return of an offline listener, so only waiting devices and the end of its circuits need a probe.
@@ -224,6 +224,12 @@ func (l *listener) checkReachability(now clock.Instant) {
 	}
 	interval := max(l.computeTimeout(now, l.routes.findLongestRoundTrip()), min(silence/2, maxProbeInterval))
 	l.Timers.Schedule(&monitor.timer, min(now.Add(interval), closeAt))
+}
+
+// isDormant reports whether a check can change nothing. A controller's announcement or an open restarts the timer.
+func (l *listener) isDormant() bool {
+	isUsed := l.hasCircuits() || l.closes != nil
+	return l.isRetained && l.monitor.state >= listenerCutOff && !isUsed
 }
 
 // findCloseDeadline returns when the circuits of an unreachable listener close, or clock.Never.

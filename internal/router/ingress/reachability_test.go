@@ -56,3 +56,20 @@ func (f *fixture) storeListener(binding uint64) *listener {
 	f.ingress.tickets.getOrCreate(f.now, ticketKey{id: 1}).store(f.now, &ticketAnswer{Ticket: ticket})
 	return f.ingress.tickets.listeners[ids.Binding(binding)]
 }
+
+func TestLostListenerIsCheckedOnlyWhileItHasCircuits(t *testing.T) {
+	f := newFixture(t)
+	lost := f.storeListener(1)
+	f.runFor(time.Second)
+	f.client.addCircuit(f.now, lost, 1, 0)
+	lost.setListing(f.now, true, true)
+	if f.runFor(offlineTimeout - time.Second); !lost.hasCircuits() || !lost.monitor.timer.IsScheduled() {
+		t.Fatal("the listener has no circuit or no timer before offlineTimeout")
+	}
+	if f.runFor(offlineSpread + 2*time.Second); lost.hasCircuits() || lost.monitor.timer.IsScheduled() {
+		t.Fatalf("has_circuits=%t is_scheduled=%t after offlineTimeout, expected neither", lost.hasCircuits(), lost.monitor.timer.IsScheduled())
+	}
+	if lost.setListing(f.now, true, false); !lost.monitor.timer.IsScheduled() {
+		t.Error("the listener is not checked after a controller has announced its return")
+	}
+}
