@@ -49,6 +49,8 @@ type closeSchedule struct {
 	next int
 	// sweptAt is the offset at which every circuit that is still here was last seen intact.
 	sweptAt atomic.Int64
+	// hasLost says that a circuit may have been reset since takeLost last began.
+	hasLost atomic.Bool
 }
 
 func newCloseSchedule(duration time.Duration) *closeSchedule {
@@ -79,6 +81,9 @@ func (s *closeSchedule) takeNext() []idleCircuit {
 // takeLost removes and returns the circuits that have been reset. It releases
 // the mutex between buckets, and may run only on the goroutine that calls takeNext.
 func (s *closeSchedule) takeLost() (lost []idleCircuit) {
+	if !s.hasLost.Swap(false) {
+		return nil
+	}
 	for tick := s.next; tick < len(s.buckets); tick++ {
 		s.mutex.Lock()
 		bucket := s.buckets[tick]
@@ -106,9 +111,16 @@ func (d *Devices) holdCircuit(circuit idleCircuit) {
 	d.child.AddProgress(process.Progress{CircuitChange: 1})
 	flag := new(atomic.Bool)
 	circuit.isReset = flag
-	sdkhook.GetEndpointConn(circuit.conn).Watch(func(_ *transport.Batch, isReset bool) { flag.Store(isReset) })
+	sdkhook.GetEndpointConn(circuit.conn).Watch(func(_ *transport.Batch, isReset bool) {
+		if flag.Store(isReset); isReset {
+			d.idle.hasLost.Store(true)
+		}
+	})
 	if !d.idle.add(circuit) {
 		d.closeCircuit(circuit)
+	} else if flag.Load() {
+		// A sweep may have run between the reset and add.
+		d.idle.hasLost.Store(true)
 	}
 }
 
