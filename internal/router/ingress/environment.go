@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
@@ -27,6 +28,8 @@ type environment struct {
 	probeCredit   liveness.Credit
 	lastRequestID uint64
 	closeTimes    closeTimes
+	// admittingListeners holds each listener whose listenerAdmission is not zero.
+	admittingListeners ordered.Map[*listener, *listener]
 	// header and scratch are reused so that a frame costs no allocation.
 	header  protocol.Header
 	scratch [protocol.MaxHeaderSize]byte

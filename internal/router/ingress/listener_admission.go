@@ -51,6 +51,7 @@ func newOpenCredit(timers *clock.Queue, path string) *openCredit {
 func (l *listener) getOrCreateCredit() *listenerCredit {
 	if l.credit == nil {
 		l.credit = &listenerCredit{openCredit: newOpenCredit(&l.Timers, fmt.Sprintf("the path from router %q to service %q", l.pool.Config().GetName(), l.service.name))}
+		l.admittingListeners.Set(l, l)
 	}
 	return l.credit
 }

@@ -44,6 +44,7 @@ func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.
 func (l *listener) getOrCreateLoad() *listenerLoad {
 	if l.load == nil {
 		l.load = &listenerLoad{sent: map[*Client]overload.Report{}}
+		l.admittingListeners.Set(l, l)
 	}
 	return l.load
 }
@@ -181,7 +182,7 @@ func (t *Ingress) refuseUninformedOpen(now clock.Instant, client *Client, target
 // removeExpiredLoads frees the memory of the levels that have ended.
 func (t *Ingress) removeExpiredLoads(now clock.Instant) {
 	maps.DeleteFunc(t.routerLoads, func(_ protocol.Path, report overload.Report) bool { return !report.IsActive(now) })
-	for _, known := range t.tickets.listeners {
+	for _, known := range t.admittingListeners.CloneValues() {
 		if known.credit != nil && known.credit.IsIdle(now) {
 			known.credit = nil
 		}
@@ -190,6 +191,9 @@ func (t *Ingress) removeExpiredLoads(now clock.Instant) {
 			if len(known.load.sent) == 0 && !known.load.host.IsActive(now) {
 				known.load = nil
 			}
+		}
+		if known.listenerAdmission == (listenerAdmission{}) || known.isDeleted() {
+			t.admittingListeners.Delete(known)
 		}
 	}
 }

@@ -195,3 +195,14 @@ func TestSweepDoesNotRepeatPendingPrefetch(t *testing.T) {
 		t.Errorf("request_count=%d, expected 1", len(s.requests))
 	}
 }
+
+func TestSweepFreesAdmissionStateAndThenSkipsListener(t *testing.T) {
+	s, cached := newIdleTicket(t)
+	dialed, loaded := cached.listeners[0], cached.listeners[1]
+	dialed.getOrCreateCredit()
+	loaded.getOrCreateLoad()
+	s.runFor(time.Minute)
+	if dialed.credit != nil || loaded.load != nil || s.ingress.admittingListeners.Len() != 0 {
+		t.Errorf("credit=%v load=%v admitting_count=%d, expected none", dialed.credit, loaded.load, s.ingress.admittingListeners.Len())
+	}
+}

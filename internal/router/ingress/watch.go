@@ -98,8 +98,10 @@ func (s *service) announceIfOffered(binding ids.Binding) {
 }
 
 func (s *service) sweepWatch(now clock.Instant) {
-	for _, listed := range s.listeners {
-		s.announceIfOffered(listed.binding)
+	if len(s.missingAt) > 0 {
+		for _, listed := range s.listeners {
+			s.announceIfOffered(listed.binding)
+		}
 	}
 	maps.DeleteFunc(s.missingAt, func(_ ids.Binding, missingAt clock.Instant) bool { return now.Sub(missingAt) >= protocol.AuditInterval })
 	for _, ended := range s.watchers.Select(func(client *Client) bool { return client.isDetached || len(s.unreachable)+len(s.missingAt) == 0 }) {
