@@ -311,7 +311,7 @@ func TestRestartedControllerAnnouncesNoNewLoss(t *testing.T) {
 	f.put(newService("mail", "mail"))
 	f.synchronize()
 	lossIndex, version := f.replica.LossIndex(), f.replica.Version()
-	f.controller = f.controller.reload(f.replica.Index())
+	f.controller = f.reload(f.replica.Index())
 	f.put(newIdentity("printer"))
 	f.synchronize()
 	if f.replica.LossIndex() != lossIndex || f.replica.Version() != version {
