@@ -45,6 +45,7 @@ type fakeController struct {
 	status        apiv1.ClusterStatus
 	routers       []*apiv1.RouterStatus
 	explanation   *apiv1.ExplainResponse
+	stream        pageStream
 	// devices holds the identities at each index.
 	devices    map[uint64][]*apiv1.DeviceStatus
 	leaseAgeMs atomic.Pointer[string]
@@ -127,6 +128,9 @@ func (f *fakeController) List(_ context.Context, request *apiv1.ListRequest) (*a
 	response := &apiv1.ListResponse{Index: index}
 	for _, device := range f.devices[index] {
 		response.Objects = append(response.Objects, &apiv1.Object{Body: &apiv1.Object_Identity{Identity: &apiv1.Identity{Name: device.Name}}})
+	}
+	if limit := int(request.Limit); limit > 0 && len(response.Objects) > limit {
+		response.Objects, response.Truncated = response.Objects[:limit], true
 	}
 	return response, err
 }

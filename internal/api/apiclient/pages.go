@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -39,8 +38,13 @@ func (c *Client) VisitPages(ctx context.Context, request *apiv1.ListRequest, vis
 func (c *Client) streamPages(ctx context.Context, request *apiv1.ListRequest, visit func(*apiv1.ListResponse) error) (hasStarted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var stream *connect.ServerStreamForClient[apiv1.ListResponse]
-	if stream, err = c.pool.preferred.Load().config.ListPages(ctx, request); err != nil {
+	source := c.pool.preferred.Load()
+	if source == nil {
+		// A concurrent request has just failed there.
+		return false, nil
+	}
+	stream, err := source.config.ListPages(ctx, request)
+	if err != nil {
 		return false, err
 	}
 	for stream.Receive() {
