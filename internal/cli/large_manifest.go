@@ -66,14 +66,19 @@ func reduceManifest(ctx context.Context, api *apiclient.Client, request *apiv1.A
 	if err != nil {
 		return nil, 0, err
 	}
-	reduced, omittedCount = reduction.Finish()
+	if expectedIndex := request.Transaction.ExpectedIndex; !request.DryRun && expectedIndex > index {
+		return nil, 0, apierror.New(apierror.Conflict, "expected_index=%d is greater than index=%d", expectedIndex, index)
+	}
+	if reduced, omittedCount, err = reduction.Finish(); err != nil {
+		return nil, 0, err
+	}
 	if !fitsOneRequest(reduced) {
 		return nil, 0, apierror.New(apierror.InvalidArgument, "without %d unchanged identities the transaction has operation_count=%d and %d bytes, expected at most %d and %d",
 			omittedCount, countOperations(reduced)+len(reduced.Deletes), reduced.SizeVT(), store.MaxOperations, apicodec.MaxApplyRequestSize-requestOverhead)
 	}
 	// A condition on an earlier index implies that on index.
 	if reduced.ExpectedIndex = request.Transaction.ExpectedIndex; !request.DryRun {
-		reduced.ExpectedIndex = min(cmp.Or(reduced.ExpectedIndex, index), index)
+		reduced.ExpectedIndex = cmp.Or(reduced.ExpectedIndex, index)
 	}
 	return reduced, omittedCount, nil
 }

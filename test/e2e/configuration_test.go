@@ -165,6 +165,7 @@ func TestExportOfLargeClusterIsApplicable(t *testing.T) {
 		t.Fatalf("the export has identity_count=%d, expected %d", count, identityCount)
 	}
 	path := c.writeFile("*.yaml", strings.Replace(exported, "name: bulk-11999", "name: renamed", 1))
+	c.runAsAdmin("apply", "-f", path, "--prune", "--expected-index", "1000000").requireExit(exitFailure).requireOutput("expected_index=1000000 is greater")
 	c.runAsAdmin("apply", "-f", path, "--prune").requireExit(0).requireOutput(`"created_count": 1,`, `"updated_count": 0,`, `"deleted_count": 1,`)
 	c.runAsAdmin("get", "identity", "bulk-11999", "--linearizable").requireExit(exitFailure)
 	table := runHoldfast(t, "get", "identities", "--limit", "10500", "--identity", c.AdminIdentity).requireExit(0).Stdout

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -19,11 +20,15 @@ type Reduction struct {
 	putIndexes map[objectName]int
 	isOmitted  []bool
 	deletes    []*apiv1.Reference
+	// storedProviders is keyed by name. unlistedBlocked holds the blocked staff identities that a pruning whole omits.
+	storedProviders map[string]*apiv1.OidcProvider
+	unlistedBlocked []*apiv1.Object
 }
 
 // NewReduction does not modify whole. It refuses an object that is defined twice, of which one might be omitted.
 func NewReduction(whole *apiv1.Transaction) (*Reduction, error) {
 	r := &Reduction{whole: whole, scope: store.NewPruneScope(whole.Puts), putIndexes: make(map[objectName]int, len(whole.Puts)), isOmitted: make([]bool, len(whole.Puts))}
+	r.storedProviders = map[string]*apiv1.OidcProvider{}
 	for index, object := range whole.Puts {
 		key := objectName{store.ObjectKind(object), store.ObjectName(object)}
 		if first, isRepeated := r.putIndexes[key]; isRepeated {
@@ -52,16 +57,46 @@ func (r *Reduction) AddStored(objects []*apiv1.Object) {
 		} else if !isPut && r.whole.Prune && r.scope.Covers(stored) {
 			r.deletes = append(r.deletes, &apiv1.Reference{Kind: key.kind, Name: key.name})
 		}
+		if identity := stored.GetIdentity(); !isPut && r.whole.Prune && isBlockedStaff(identity) {
+			r.unlistedBlocked = append(r.unlistedBlocked, stored)
+		} else if provider := stored.GetOidcProvider(); provider != nil {
+			r.storedProviders[provider.Name] = provider
+		}
 	}
 }
 
+func isBlockedStaff(identity *apiv1.Identity) bool {
+	return identity.GetBlocked() && identity.Staff != nil
+}
+
+// checkBlocksRemain has the one refusal that the store applies to a prune, and not to the same explicit deletes.
+func (r *Reduction) checkBlocksRemain() error {
+	isTrusted := map[string]bool{}
+	for _, object := range r.whole.Puts {
+		if provider := object.GetOidcProvider(); provider != nil {
+			isTrusted[oidc.GetIssuer(provider)] = true
+		}
+	}
+	for _, stored := range r.unlistedBlocked {
+		identity := stored.GetIdentity()
+		_, keepsProvider := r.putIndexes[objectName{apiv1.Kind_KIND_OIDC_PROVIDER, identity.Staff.Provider}]
+		if isDeleted := !keepsProvider || r.scope.Covers(stored); isDeleted && !isTrusted[oidc.GetIssuer(r.storedProviders[identity.Staff.Provider])] {
+			return store.NewPrunedBlockError(identity.Name, identity.Staff)
+		}
+	}
+	return nil
+}
+
 // Finish returns the transaction, which has no expected_index, and the number of puts that it omits.
-func (r *Reduction) Finish() (reduced *apiv1.Transaction, omittedCount int) {
+func (r *Reduction) Finish() (reduced *apiv1.Transaction, omittedCount int, err error) {
+	if err := r.checkBlocksRemain(); err != nil {
+		return nil, 0, err
+	}
 	reduced = &apiv1.Transaction{Deletes: r.deletes, Assertions: r.whole.Assertions}
 	for index, object := range r.whole.Puts {
 		if !r.isOmitted[index] {
 			reduced.Puts = append(reduced.Puts, object)
 		}
 	}
-	return reduced, len(r.whole.Puts) - len(reduced.Puts)
+	return reduced, len(r.whole.Puts) - len(reduced.Puts), nil
 }

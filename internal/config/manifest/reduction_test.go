@@ -40,18 +40,50 @@ func listStored(snapshot *store.Snapshot, kinds []apiv1.Kind) (objects []*apiv1.
 	return objects
 }
 
+// drawStaffManifest adds providers that share issuers, and staff of theirs who may be blocked.
+func drawStaffManifest(random *rand.Rand) *apiv1.Transaction {
+	transaction := drawManifest(random)
+	for _, number := range random.Perm(3)[:random.IntN(4)] {
+		name := fmt.Sprint("p", number)
+		provider := &apiv1.OidcProvider{Name: name, Issuer: fmt.Sprintf("https://login%d.example", number%2), Audience: name}
+		transaction.Puts = append(transaction.Puts, store.NewObject(provider))
+		if random.IntN(4) > 0 {
+			identity := &apiv1.Identity{Name: name + "-user", Staff: &apiv1.Staff{Provider: name, Subject: "user"}, Blocked: new(random.IntN(3) == 0)}
+			transaction.Puts = append(transaction.Puts, store.NewObject(identity))
+		}
+	}
+	return transaction
+}
+
+// applyReduced is snapshot.Apply through a Reduction.
+func applyReduced(snapshot *store.Snapshot, index uint64, whole *apiv1.Transaction) (next *store.Snapshot, result *apiv1.TransactionResult, omittedCount int, err error) {
+	reduction, err := NewReduction(whole)
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	reduction.AddStored(listStored(snapshot, reduction.ListKinds()))
+	reduced, omittedCount, err := reduction.Finish()
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	reduced.Revision = whole.Revision
+	next, result, err = snapshot.Apply(index, reduced)
+	return next, result, omittedCount, err
+}
+
 func TestReducedTransactionHasTheEffectOfTheWhole(t *testing.T) {
+	for name, draw := range map[string]func(*rand.Rand) *apiv1.Transaction{"devices": drawManifest, "staff": drawStaffManifest} {
+		t.Run(name, func(t *testing.T) { compareReducedWithWhole(t, draw) })
+	}
+}
+
+func compareReducedWithWhole(t *testing.T, draw func(*rand.Rand) *apiv1.Transaction) {
 	random, snapshot, totalOmittedCount := rand.New(rand.NewPCG(1, 0)), store.Empty(), 0
 	for index := uint64(1); index <= 2000; index++ {
-		whole := drawManifest(random)
-		reduction, err := NewReduction(whole)
-		if err != nil {
-			t.Fatal(err)
-		}
-		reduction.AddStored(listStored(snapshot, reduction.ListKinds()))
-		reduced, omittedCount := reduction.Finish()
+		whole := draw(random)
+		whole.Revision = store.Revision3
 		expected, expectedResult, expectedError := snapshot.Apply(index, whole)
-		actual, result, err := snapshot.Apply(index, reduced)
+		actual, result, omittedCount, err := applyReduced(snapshot, index, whole)
 		if (err == nil) != (expectedError == nil) {
 			t.Fatalf("index=%d: error = %v, expected %v", index, err, expectedError)
 		}

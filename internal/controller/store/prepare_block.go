@@ -125,7 +125,7 @@ func (e *edit) checkBlocksRemain() error {
 			continue
 		}
 		if !isTrusted {
-			return apierror.New(apierror.Conflict, "pruning would drop the block of identity %q; keep OIDC provider %q in the files, or delete that provider first", identity.Name, identity.Staff.Provider)
+			return NewPrunedBlockError(identity.Name, identity.Staff)
 		}
 		if !remainsBlocked[person] {
 			return apierror.New(apierror.Conflict, "deleting identity %q would let its blocked subject enroll again; keep it, or disable the account at the provider and unblock it first", identity.Name)

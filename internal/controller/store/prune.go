@@ -1,6 +1,9 @@
 package store
 
-import apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+import (
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
 
 // PrunedKinds lists the kinds that Transaction.prune deletes.
 var PrunedKinds = []apiv1.Kind{
@@ -39,6 +42,11 @@ func (s PruneScope) Covers(object *apiv1.Object) bool {
 
 func (s PruneScope) coversIdentity(isSelfEnrolled, isAdmin bool) bool {
 	return !isSelfEnrolled && (s.admins || !isAdmin)
+}
+
+// NewPrunedBlockError refuses a prune that deletes the blocked identity name, and leaves no provider of its issuer.
+func NewPrunedBlockError(name string, staff *apiv1.Staff) error {
+	return apierror.New(apierror.Conflict, "pruning would drop the block of identity %q; keep OIDC provider %q in the files, or delete that provider first", name, staff.Provider)
 }
 
 func (e *edit) pruneObjects() {
