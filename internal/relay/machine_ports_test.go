@@ -36,6 +36,34 @@ func TestLateReplyReachesNoCallerOfHostWithAnotherFile(t *testing.T) {
 	}
 }
 
+// Containers have different files at one path, and a new container has none of its predecessor's records.
+func TestMachinePortBelongsToFileAndNotToItsPath(t *testing.T) {
+	path, server := filepath.Join(t.TempDir(), "ports"), netip.MustParseAddrPort("192.0.2.1:53")
+	leases := newPortLeases(maxPorts)
+	leases.machine = &machinePorts{path: filepath.Join(t.TempDir(), "machine")}
+	for index, step := range []struct {
+		caller              string
+		isNewFile, expected bool
+	}{{"first", true, true}, {"first", false, true}, {"second", true, false}} {
+		if step.isNewFile {
+			mustSucceed(0, os.WriteFile(path, nil, 0o600))
+		}
+		file := NewPortFile(path, "", slog.Default())
+		lease := &portLease{caller: step.caller, local: netip.MustParseAddrPort("192.0.2.2:1"), server: server, file: file}
+		if mustSucceed(leases.claimPort(lease)) != step.expected {
+			t.Errorf("step=%d: expected is_claimed=%t", index, step.expected)
+		}
+	}
+}
+
+func TestMachinePortsOverwriteTruncatedRecord(t *testing.T) {
+	machine, server := &machinePorts{path: filepath.Join(t.TempDir(), "machine")}, netip.MustParseAddrPort("192.0.2.1:53")
+	mustSucceed(0, os.WriteFile(machine.path, make([]byte, locatePortRecord(1, server)+portRecordSize/2), 0o600))
+	if !mustSucceed(machine.claimPort(1, 1, server)) || mustSucceed(machine.claimPort(2, 1, server)) {
+		t.Error("expected only the first owner to get the port")
+	}
+}
+
 func TestMachinePortIsFreeAfterItsRecordExpires(t *testing.T) {
 	machine, server := &machinePorts{path: filepath.Join(t.TempDir(), "machine")}, netip.MustParseAddrPort("192.0.2.1:53")
 	synctest.Test(t, func(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	portFileHeader = "holdfast ports 1"
 	// bootRecordOffset is that of the record of port 0 in the second group. It holds the bootRecord.
 	bootRecordOffset = portGroupSize
+	// fileIDOffset is that of the record of port 0 in the third group. Its CallerHash is the file's random ID.
+	fileIDOffset = 2 * portGroupSize
 	// serverGroupCount is the number of records for each port. A hash of the server's address selects one.
 	serverGroupCount = 16
 	portRecordSize   = 16
@@ -70,9 +72,9 @@ func locatePortRecord(port uint16, server netip.AddrPort) (offset int64) {
 	return selectServerGroup(server)*portGroupSize + int64(port)*portRecordSize
 }
 
-// readPortRecord returns the zero value beyond the end of file.
+// readPortRecord returns the zero value for a record that reaches beyond the end of file.
 func readPortRecord(file *os.File, offset int64) (record portRecord, err error) {
-	if err = binary.Read(io.NewSectionReader(file, offset, portRecordSize), binary.BigEndian, &record); errors.Is(err, io.EOF) {
+	if err = binary.Read(io.NewSectionReader(file, offset, portRecordSize), binary.BigEndian, &record); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = nil
 	}
 	return record, err
@@ -90,9 +92,7 @@ type PortFile struct {
 	path, identityFile string
 	logger             *slog.Logger
 	writerID           uint32
-	// pathHash names the file among those of the machine.
-	pathHash uint64
-	clock    bootClock
+	clock              bootClock
 	// requiredUntil is when the leases of all earlier processes have ended. Before then only the file shows which ports are free.
 	requiredUntil time.Time
 	reservedPorts *reservedPortLock
@@ -103,17 +103,17 @@ type PortFile struct {
 	// mutex guards file, which is nil until the first flow. The file is closed when the PortFile is collected.
 	mutex sync.Mutex
 	file  *os.File
-	// boot is constant once file is set.
-	boot bootRecord
+	// boot and ownerID are constant once file is set. ownerID names the file in the machinePorts.
+	boot    bootRecord
+	ownerID uint64
 }
 
 // NewPortFile returns a PortFile that creates path at the first flow, with the owner of identityFile if that exists.
 func NewPortFile(path, identityFile string, logger *slog.Logger) *PortFile {
-	absolutePath, _ := filepath.Abs(path)
 	return &PortFile{
-		pathHash: hashText(absolutePath), machineWarnings: rate.Sometimes{Interval: time.Hour},
 		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), clock: systemBootClock{}, reservedPorts: newReservedPortLock(path),
-		requiredUntil: time.Now().Add(replyTimeout), calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
+		requiredUntil: time.Now().Add(replyTimeout), calls: make(chan struct{}, maxPortFileCalls),
+		warnings: rate.Sometimes{Interval: time.Hour}, machineWarnings: rate.Sometimes{Interval: time.Hour},
 	}
 }
 
@@ -142,11 +142,16 @@ func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) 
 }
 
 // claimMachinePort reports false if a host with another file has leased port. Without a usable table it knows of none.
+// A reserved port is in no file, and so belongs to this process. Any other requires a successful claimPort.
 func (f *PortFile) claimMachinePort(machine *machinePorts, port uint16, server netip.AddrPort) bool {
 	if f == nil || machine == nil {
 		return true
 	}
-	isClaimed, err := machine.claimPort(f.pathHash, port, server)
+	owner := uint64(f.writerID)
+	if !isReservedPort(port) {
+		owner = f.ownerID
+	}
+	isClaimed, err := machine.claimPort(owner, port, server)
 	if err != nil {
 		f.machineWarnings.Do(func() {
 			f.logger.Warn("cannot share UDP ports with other hosts of this machine, so none of them may serve the same UDP server", "path", machine.path, "error", err)
@@ -246,7 +251,7 @@ func (f *PortFile) openFile() (*os.File, error) {
 	return file, nil
 }
 
-// adoptFile marks file as one of this boot, durably, and sets f.boot.
+// adoptFile marks file as one of this boot, durably, and sets f.boot and f.ownerID.
 func (f *PortFile) adoptFile(file *os.File) error {
 	var header [portRecordSize]byte
 	_, err := file.ReadAt(header[:], 0)
@@ -268,7 +273,7 @@ func (f *PortFile) adoptFile(file *os.File) error {
 	}
 	bootError := writeBootRecord(file, f.boot)
 	_, headerError := file.WriteAt([]byte(portFileHeader), 0)
-	if err := errors.Join(bootError, headerError, file.Sync()); err != nil {
+	if err := errors.Join(bootError, headerError, f.loadOwnerID(file), file.Sync()); err != nil {
 		return err
 	}
 	// The next boot must find the file. Not every system can sync a directory.
@@ -277,6 +282,18 @@ func (f *PortFile) adoptFile(file *os.File) error {
 	}
 	time.AfterFunc(time.Until(f.requiredUntil), func() { markBootSettled(file, hashText(f.clock.BootID())) })
 	return nil
+}
+
+// loadOwnerID gives file a random ID unless it has one. Containers have different files at one path, and a copy has another path.
+func (f *PortFile) loadOwnerID(file *os.File) error {
+	record, err := readPortRecord(file, fileIDOffset)
+	if err == nil && record.CallerHash == 0 {
+		record.CallerHash = rand.Uint64()
+		err = writePortRecord(file, fileIDOffset, record)
+	}
+	absolutePath, _ := filepath.Abs(f.path)
+	f.ownerID = record.CallerHash ^ hashText(absolutePath)
+	return err
 }
 
 func (f *PortFile) isBootRecent() bool { return time.Duration(f.clock.Now()) < replyTimeout }

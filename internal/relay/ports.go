@@ -144,10 +144,8 @@ func (p *portLeases) recordLease(socket *net.UDPConn, file *PortFile) (isClaimed
 }
 
 func (p *portLeases) claimPort(lease *portLease) (isClaimed bool, err error) {
-	if !lease.file.claimMachinePort(p.machine, lease.local.Port(), lease.server) {
-		return false, nil
-	}
-	return p.selectFile(lease.file).claimPort(lease.caller, lease.local.Port(), lease.server)
+	isClaimed, err = p.selectFile(lease.file).claimPort(lease.caller, lease.local.Port(), lease.server)
+	return isClaimed && err == nil && lease.file.claimMachinePort(p.machine, lease.local.Port(), lease.server), err
 }
 
 // selectFile returns the PortFile that records these leases, or nil.
