@@ -59,4 +59,10 @@ It costs a read and a write for each new flow, and for each 10 s of a busy one. 
 Still open: containers that share a network namespace and not `/dev/shm`; Windows hosts under different unprivileged accounts, which warn; and two hosts with different files across a reboot that takes under 2 minutes.
 `TestLateReplyReachesNoCallerOfHostWithAnotherFile` fails without the table.
 
+A review found that the table named a file by its path. Containers usually have different files at one path, so sharing `/dev/shm` did not keep them apart.
+Each file now has a random ID. The device and inode of its directory would not do, because a new container can get its predecessor's. A record that a truncation had cut also made its port unusable in the table.
+
+That test once timed out. Its helper sent late datagrams to 600 closed ports, one of which a parallel test's server had taken, and that server took it for a request.
+Eight parallel processes with 8 runs each timed out 3 times. With servers that skip such a datagram, none of 160 runs did.
+
 **Tests.** `internal/relay/flow_linux_test.go` and `port_file_test.go`. The power loss is modeled by dropping the file's unsynced content, and the late replies are real datagrams.

@@ -133,10 +133,7 @@ func requireNoLateReply(t *testing.T, backend *Backend, server net.PacketConn, e
 	buffer := make([]byte, 16)
 	for _, flow := range flows {
 		mustSucceed(flow.Write([]byte("request")))
-		_, source, err := server.ReadFrom(buffer)
-		if err != nil {
-			t.Fatal(err)
-		}
+		source := receiveRequest(t, server)
 		mustSucceed(server.WriteTo([]byte("own"), source))
 		if reply := string(buffer[:mustSucceed(flow.Read(buffer))]); reply != "own" {
 			t.Fatalf("reply=%q at source=%s, expected only the caller's own", reply, source)

@@ -20,14 +20,24 @@ func collectSourcePorts(t *testing.T, backend *Backend, server net.PacketConn, c
 		if err := runServe(context.Background(), backend, &fakeConn{Conn: near, network: "udp", caller: caller, answers: make(chan error, 1)}); err != nil {
 			t.Fatalf("Serve = %v for caller=%s", err, caller)
 		}
-		_ = server.SetDeadline(time.Now().Add(20 * time.Second))
-		_, source, err := server.ReadFrom(make([]byte, 16))
+		ports[receiveRequest(t, server).Port] = true
+	}
+	return ports
+}
+
+// receiveRequest returns the source of the next request. It skips a datagram that another test has sent to an earlier socket at server's port.
+func receiveRequest(t *testing.T, server net.PacketConn) *net.UDPAddr {
+	t.Helper()
+	_ = server.SetDeadline(time.Now().Add(20 * time.Second))
+	for buffer := make([]byte, 16); ; {
+		size, source, err := server.ReadFrom(buffer)
 		if err != nil {
 			t.Fatal(err)
 		}
-		ports[source.(*net.UDPAddr).Port] = true
+		if string(buffer[:size]) == "request" {
+			return source.(*net.UDPAddr)
+		}
 	}
-	return ports
 }
 
 func TestPortOfEndedFlowGoesToNoOtherCaller(t *testing.T) {
