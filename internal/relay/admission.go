@@ -66,8 +66,7 @@ func (a *admission) release(caller, target string, heldPort uint16) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.open.add(caller, -1); heldPort != 0 {
-		closed := a.getOrCreateClosed(target)
-		closed.addPort(&closed.reusable, closedPort{caller, heldPort, time.Now()})
+		a.getOrCreateClosed(target).recordClose(closedPort{caller, heldPort, time.Now()})
 	}
 }
 
@@ -93,7 +92,7 @@ func (a *admission) getOrCreateClosed(target string) *closedPorts {
 		a.closed = map[string]*closedPorts{}
 	}
 	if a.closed[target] == nil {
-		a.closed[target] = new(closedPorts)
+		a.closed[target] = &closedPorts{taken: map[uint16]bool{}}
 	}
 	return a.closed[target]
 }

@@ -7,8 +7,7 @@ const (
 	timeWaitDuration = 60 * time.Second
 	// minReuseAge is the age from which Linux itself reuses such a port, where net.ipv4.tcp_tw_reuse allows it.
 	minReuseAge = time.Second
-	// reuseThreshold is how many ports of one target stay in TIME_WAIT before any is reused. That leaves
-	// most ports to other programs, and a firewall on the path as much time as possible to forget a connection.
+	// reuseThreshold is how many ports of one target stay in TIME_WAIT before any is reused. That leaves most ports to other programs.
 	reuseThreshold = 4096
 )
 
@@ -22,13 +21,25 @@ type closedPort struct {
 // closedPorts holds the ports in TIME_WAIT for one target. See journal/time-wait.md.
 type closedPorts struct {
 	shares
-	// reusable and refused are in order of age. refused holds the ports that a connect has failed to reuse.
-	reusable, refused []closedPort
+	// Each queue is in order of age. reused holds the ports that a connect has bound, and refused those that it has failed to reuse.
+	reusable, reused, refused []closedPort
+	// taken holds the results of takeReusable that have not returned to a queue.
+	taken map[uint16]bool
+}
+
+// recordClose takes the port of a connection that has just entered TIME_WAIT.
+func (c *closedPorts) recordClose(port closedPort) {
+	queue := &c.reusable
+	if c.taken[port.number] {
+		queue = &c.reused
+	}
+	c.addPort(queue, port)
 }
 
 func (c *closedPorts) addPort(queue *[]closedPort, port closedPort) {
 	*queue = append(*queue, port)
 	c.add(port.caller, 1)
+	delete(c.taken, port.number)
 }
 
 func (c *closedPorts) takeOldest(queue *[]closedPort) closedPort {
@@ -39,15 +50,23 @@ func (c *closedPorts) takeOldest(queue *[]closedPort) closedPort {
 }
 
 // takeReusable returns the zero value if a new connection should take a free port.
+// It prefers a port that was bound before, because many versions of Linux select no such port for any program's connect.
 func (c *closedPorts) takeReusable() closedPort {
-	if canReuseClosedPorts && c.total >= reuseThreshold && hasPortOlderThan(c.reusable, minReuseAge) {
-		return c.takeOldest(&c.reusable)
+	if !canReuseClosedPorts || c.total < reuseThreshold {
+		return closedPort{}
+	}
+	for _, queue := range []*[]closedPort{&c.reused, &c.reusable} {
+		if hasPortOlderThan(*queue, minReuseAge) {
+			port := c.takeOldest(queue)
+			c.taken[port.number] = true
+			return port
+		}
 	}
 	return closedPort{}
 }
 
 func (c *closedPorts) removeExpired() {
-	for _, queue := range []*[]closedPort{&c.reusable, &c.refused} {
+	for _, queue := range []*[]closedPort{&c.reusable, &c.reused, &c.refused} {
 		for hasPortOlderThan(*queue, timeWaitDuration) {
 			c.takeOldest(queue)
 		}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
@@ -64,4 +65,34 @@ func TestPortThatCannotBeReusedStaysCounted(t *testing.T) {
 	if closed.byCaller["first"] != 1 || len(closed.refused) != 1 {
 		t.Errorf("port_count=%d refused_count=%d, expected 1 and 1", closed.byCaller["first"], len(closed.refused))
 	}
+}
+
+// Many versions of Linux select no bound port for any program's connect, so seven targets with reuseThreshold each would take all ports.
+func TestReuseBindsOnlyThePortsOfOneSecond(t *testing.T) {
+	const target, connectsPerSecond = "a:1", 200
+	synctest.Test(t, func(t *testing.T) {
+		limits := admission{maxOpen: maxPorts, maxClosed: maxPorts}
+		closedAt, isBound := map[uint16]time.Time{}, map[uint16]bool{}
+		for range 3 * 60 * connectsPerSecond {
+			time.Sleep(time.Second / connectsPerSecond)
+			mustSucceed(0, limits.admit("first", target))
+			port := limits.takeClosedPort(target).number
+			if port == 0 {
+				port = uint16(len(closedAt) + 1)
+			} else if isBound[port] = true; time.Since(closedAt[port]) < minReuseAge {
+				t.Fatalf("port=%d was reused at age=%s, expected at least %s", port, time.Since(closedAt[port]), minReuseAge)
+			}
+			closedAt[port] = time.Now()
+			limits.release("first", target, port)
+		}
+		boundCount := 0
+		for port := range isBound {
+			if time.Since(closedAt[port]) < timeWaitDuration {
+				boundCount++
+			}
+		}
+		if boundCount == 0 || boundCount > 2*connectsPerSecond {
+			t.Errorf("bound_port_count=%d, expected 1 to %d", boundCount, 2*connectsPerSecond)
+		}
+	})
 }
