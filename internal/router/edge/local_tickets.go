@@ -7,13 +7,16 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
-// findLocalBindings returns the grants of the service with name. It builds localBindings at most once in a heartbeat interval.
-func (s *Server) findLocalBindings(name string) []ids.Binding {
+// listenerName holds the service_name and host_name of a ListenerStatement.
+type listenerName struct{ service, host string }
+
+// findLocalBindings returns the grants with name. It builds localBindings at most once in a heartbeat interval.
+func (s *Server) findLocalBindings(name listenerName) []ids.Binding {
 	if s.localBindings == nil {
-		s.localBindings = map[string][]ids.Binding{}
+		s.localBindings = map[listenerName][]ids.Binding{}
 		for binding, retained := range s.grants.All() {
-			service := retained.statement.ServiceName
-			s.localBindings[service] = append(s.localBindings[service], binding)
+			key := listenerName{retained.statement.ServiceName, retained.statement.HostName}
+			s.localBindings[key] = append(s.localBindings[key], binding)
 		}
 	}
 	return s.localBindings[name]
@@ -24,7 +27,7 @@ func (s *Server) listLocalListeners(now clock.Instant, name, host string) {
 	if s.DisableTicketCache || s.ingress.HasTicket(name, host) || s.pool.IsAvailable() {
 		return
 	}
-	for _, binding := range slices.Sorted(slices.Values(s.findLocalBindings(name))) {
+	for _, binding := range slices.Sorted(slices.Values(s.findLocalBindings(listenerName{name, host}))) {
 		retained, isRetained := s.grants.Get(binding)
 		if !isRetained || retained.statement.HostName != host {
 			continue

@@ -58,8 +58,8 @@ type Server struct {
 	unreported  ordered.Map[uint64, *Device]
 	reportTimer clock.Timer
 	grants      *fairtable.Table[ids.Identity, ids.Binding, retainedGrant]
-	// localBindings holds the keys of grants by the name of their service, or is nil.
-	localBindings map[string][]ids.Binding
+	// localBindings holds the keys of grants by their names, or is nil.
+	localBindings map[listenerName][]ids.Binding
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
 	// catalogIndex is the controllers' as of announced.
