@@ -144,6 +144,7 @@ func TestZoneNameSelectsHostOfAddressableService(t *testing.T) {
 		"a.b.ssh": {Service: "ssh", Identity: "a.b"}, "a.east.ssh": {Service: "east.ssh", Identity: "a"}, "büro.ssh": {Service: "ssh", Identity: "büro"},
 		"ssh": {Service: "ssh"}, "bastion.ssh": {Service: "bastion.ssh"}, "a.lab": {}, "a.absent": {},
 	} {
+		expected.IsIdentityFolded = expected.Identity != ""
 		host, _ := ParseHost(name + "." + Zone)
 		actual, _ := table.Lookup(TCP, Destination{Host: host, Port: 22})
 		if actual.Destination.Port = 0; actual != expected {

@@ -26,7 +26,7 @@ func (t *Table) FindZoneRoute(name string) (route Route, isFound bool) {
 			case offset < 0 || service.Ranges.CoversHost(host):
 				routes = append(routes, Route{Service: service.Name, Destination: Destination{Host: host}})
 			case service.IsAddressable && isLongest:
-				hostRoutes = append(hostRoutes, Route{Service: service.Name, Identity: unfoldName(prefix)})
+				hostRoutes = append(hostRoutes, Route{Service: service.Name, Identity: unfoldName(prefix), IsIdentityFolded: true})
 			}
 		}
 	}

@@ -164,3 +164,45 @@ func TestPreviousReleaseMisroutesNoNamedDial(t *testing.T) {
 	c.runAs("scanner", "ping", "status", "--router", "site-1").requireOutput("must name a host")
 	c.runAs("scanner", "ping", "status", "--router", "site-2").requireOutput("needs a later release than v0.4.1")
 }
+
+func TestNameReachesNoOtherIdentity(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	c.applyAddressableManifest()
+	c.applyManifest(`{"kind": "Identity", "name": "Handheld-2", "attributes": ["handheld"]}
+{"kind": "Identity", "name": "Handheld-1"}`).requireExit(0)
+	c.enroll("Handheld-2")
+	socksAddress := c.startListener("scanner", "proxy", "--socks5")
+	checkZoneName := func(expected, host string) error {
+		return checkAnsweringHost(t, expected, "--proxy", "socks5h://"+socksAddress, "http://"+host+".status.holdfast.internal/")
+	}
+	for _, name := range []string{"handheld-1", "handheld-2", "Handheld-2"} {
+		c.startStatusHost(name)
+		address := c.startListener("scanner", "proxy", "--service", "status", "--host", name)
+		waitUntil(t, convergenceTimeout, name+" has bound", func() error { return checkAnsweringHost(t, name, "http://"+address) })
+	}
+	// Handheld-1 may not bind the service.
+	requireNoError(t, checkZoneName("handheld-1", "HANDHELD-1"))
+	for _, name := range []string{"Handheld-2", "handheld-2"} {
+		if checkZoneName("no host", name) == nil {
+			t.Errorf("%s has been reached through a name that ignores case", name)
+		}
+		c.runAs("scanner", "ping", "-c", "1", name+".status.holdfast.internal", "-o", "table").requireOutput("INVALID_ARGUMENT", `Handheld-2`, "differ only in case")
+	}
+	c.runAsAdmin("explain", "scanner", "Handheld-2.status.holdfast.internal:80").requireOutput(`"cause": "ambiguous_host"`)
+	c.runAsAdmin("explain", "scanner", "status", "--host", "handheld-2").requireOutput(`"connectable": true`)
+
+	// The first device keeps running, and the proxy and its ingress hold that device's listener.
+	c.runAsAdmin("delete", "identity", "handheld-1").requireExit(0)
+	c.applyManifest(`{"kind": "Identity", "name": "handheld-1", "attributes": ["handheld"]}`).requireExit(0)
+	requireNoError(t, os.Rename(c.resolveIdentity("handheld-1"), c.resolveIdentity("former")))
+	c.enroll("handheld-1")
+	waitUntil(t, convergenceTimeout, "handheld-1 is offline", func() error {
+		return checkCondition(checkZoneName("handheld-1", "handheld-1") != nil, "the deleted identity still answers")
+	})
+	c.startBackground("successor", "host", "--identity", c.resolveIdentity("handheld-1"), "--service", "status", "--target", startNameServer(t, "successor"))
+	waitUntil(t, convergenceTimeout, "the new device answers", func() error { return checkZoneName("successor", "handheld-1") })
+	for range 10 {
+		requireNoError(t, checkZoneName("successor", "handheld-1"))
+	}
+}

@@ -60,15 +60,17 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 	}
 	last := listener.statement.Load()
 	statement, err := a.renewStatement(state, last, service, func(key token.SigningKey, expiryMs int64) []byte {
-		var hostName string
+		var hostName, caseVariant string
 		if service.Addressable {
 			hostName = state.Snapshot.FormatIdentityName(listener.Host)
+			caseVariant = state.Snapshot.FindCaseVariant(listener.Service, hostName)
 		}
 		return token.Encode(token.SignListenerStatement(key, a.clusterID, &wirev1.ListenerStatement{
 			ServiceId:        service.Id,
 			ServiceName:      service.Name,
 			HostId:           uint32(listener.Host),
 			HostName:         hostName,
+			HostCaseVariant:  caseVariant,
 			RouterId:         uint32(listener.Router),
 			Binding:          uint64(listener.Binding),
 			HandshakeKey:     []byte(listener.HandshakeKey),

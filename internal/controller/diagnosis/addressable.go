@@ -30,9 +30,10 @@ func judgeAddressableService(hostCount int) *apiv1.Verdict {
 	return &apiv1.Verdict{Severity: good, Headline: "Addressable, with " + formatCount(hostCount, "bound host")}
 }
 
-// checkNamedHost replaces checkHosts and checkPath if the service is addressable or name is not empty.
-func (e *explainer) checkNamedHost(name string) {
+// checkNamedHost replaces checkHosts and checkPath if the service is addressable or name is not empty. isFolded says that name has lost its case.
+func (e *explainer) checkNamedHost(name string, isFolded bool) {
 	identity, exists := e.Snapshot.IdentityByName(name)
+	variant := e.Snapshot.FindCaseVariant(e.service, name)
 	switch count := e.countBoundHosts(e.service); {
 	case !e.isAddressable(e.service):
 		e.fail("terminator", "not_addressable", fmt.Sprintf("the service is not addressable, so a dial cannot name host %.256q", name),
@@ -41,6 +42,9 @@ func (e *explainer) checkNamedHost(name string) {
 		e.fail("terminator", "never_hosted", "the service is addressable, and no host is bound", bindHostStep)
 	case name == "":
 		e.pass("terminator", fmt.Sprintf("the service is addressable, with %s: each dial must name one, and --host checks it", formatCount(count, "bound host")))
+	case isFolded && variant != "":
+		e.fail("terminator", "ambiguous_host", fmt.Sprintf("identity %q may bind the service, and DNS cannot tell its name from %q", variant, name),
+			"Name the host with --host, or give each host a lower-case name of its own.")
 	case !exists:
 		e.fail("terminator", "unknown_host", fmt.Sprintf("identity %.256q does not exist", name), unknownNameStep)
 	default:

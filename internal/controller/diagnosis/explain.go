@@ -93,7 +93,7 @@ func (v *View) ExplainHost(identityName, target, hostName string) *apiv1.Explain
 		e.checkUplinks()
 		e.checkServices()
 	} else if name := cmp.Or(hostName, route.Identity); name != "" || v.isAddressable(e.service) {
-		e.checkNamedHost(name)
+		e.checkNamedHost(name, hostName == "" && route.IsIdentityFolded)
 	} else if tie == nil {
 		e.checkPath(e.checkHosts())
 	}

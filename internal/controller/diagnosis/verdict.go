@@ -34,6 +34,7 @@ var causeHeadlines = map[string]string{
 	"id_token":         "its user must log in",
 	"never_hosted":     "the service has never been hosted",
 	"unknown_host":     "no host of the service has that name",
+	"ambiguous_host":   "DNS ignores the case of the host's name",
 	"not_addressable":  "the service takes no name of a host",
 	"host_down":        "the host is down",
 	"wrong_protocol":   "the host serves another protocol",

@@ -1,6 +1,10 @@
 package store
 
 import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -50,4 +54,36 @@ func (s *Snapshot) FindHost(service ids.Service, name string) ids.Identity {
 		return 0
 	}
 	return identity.ID
+}
+
+// FindCaseVariant returns another name that FindHost accepts and that differs from name only in case, or "".
+// It searches the index of names about once for each letter. Apply must not call it, because Go's Unicode tables change.
+func (s *Snapshot) FindCaseVariant(service ids.Service, name string) string {
+	var search func(prefix, rest string) string
+	search = func(prefix, rest string) string {
+		if rest == "" {
+			if prefix == name || s.FindHost(service, prefix) == 0 {
+				return ""
+			}
+			return prefix
+		}
+		character, size := utf8.DecodeRuneInString(rest)
+		for other := unicode.SimpleFold(character); other != character; other = unicode.SimpleFold(other) {
+			if extended := prefix + string(other); s.hasIdentityPrefix(extended) {
+				if found := search(extended, rest[size:]); found != "" {
+					return found
+				}
+			}
+		}
+		return search(prefix+rest[:size], rest[size:])
+	}
+	return search("", name)
+}
+
+func (s *Snapshot) hasIdentityPrefix(prefix string) (isFound bool) {
+	s.identities.nameIndex().Ascend(prefix, s.identities.findName, func(id uint32) bool {
+		isFound = strings.HasPrefix(s.identities.findName(id), prefix)
+		return false
+	})
+	return isFound
 }

@@ -44,3 +44,18 @@ func TestAddressableServiceHasNoTerminatorsOrRecords(t *testing.T) {
 	expectRecord(false)
 	f.expectRefusal(Put(terminator), apierror.InvalidArgument, `terminator "bastion" cannot serve`)
 }
+
+func TestFindCaseVariantReturnsOnlyOtherHosts(t *testing.T) {
+	f := newWarehouse(t)
+	f.apply(BuildActivation())
+	hosts := []string{"label-1", "Label-1x", "label-2", "LaBEL-2", "LABEL-", "büro", "bÜro", "label-3", "LABEL-4"}
+	for _, name := range append([]string{"Label-3", "Label-2"}, hosts...) {
+		f.apply(Put(&apiv1.Identity{Name: name}))
+	}
+	f.apply(Put(&apiv1.Service{Name: "labels", Addressable: true}, newPolicy("printers-bind", apiv1.Action_ACTION_BIND, selectNames(hosts...), selectNames("labels"))))
+	for name, expected := range map[string]string{"label-1": "", "label-2": "LaBEL-2", "LaBEL-2": "label-2", "büro": "bÜro", "label-3": "", "label-4": "LABEL-4", "": ""} {
+		if actual := f.FindCaseVariant(ids.Service(f.ServiceByName("labels").Id), name); actual != expected {
+			t.Errorf("FindCaseVariant(%q) = %q, expected %q", name, actual, expected)
+		}
+	}
+}

@@ -1016,7 +1016,7 @@ type ExplainStep struct {
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Set if the step failed: unknown_identity, unknown_service, not_enrolled, blocked,
 	// no_policy, no_router_policy, site_cut_off, offline, login_refused, id_token,
-	// never_hosted, unknown_host, not_addressable, host_down, no_path, network_down or lease_expired.
+	// never_hosted, unknown_host, ambiguous_host, not_addressable, host_down, no_path, network_down or lease_expired.
 	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	// What an operator can do about a failure.
 	NextStep      string `protobuf:"bytes,5,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
