@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -74,6 +75,30 @@ func newReportedNetwork(t *testing.T) *testNetwork {
 	n.bindHost(1, 5)
 	n.collectAfter(0)
 	return n
+}
+
+func TestLossOfEgressDoesNotWaitBehindItsArrivals(t *testing.T) {
+	const listenerCount = 8000
+	n, report := newReportedNetwork(t), new(wirev1.PresenceReport)
+	for binding := range uint64(listenerCount) {
+		report.Terminators = append(report.Terminators, &wirev1.Presence{
+			ServiceId: testService, HostId: 1, HostKey: newKey(1), Binding: 10 + binding, Online: true, Version: 1 + binding,
+		})
+	}
+	n.check(n.reporters[5].ReportPresence(report))
+	n.collectAfter(0)
+	n.crash(5, 1, 2, 3)
+	lostCount := 0
+	for _, change := range n.collectAfter(2 * OverdueSilence).Presence {
+		for _, record := range change.Records {
+			if record.Liveness == discovery.Lost {
+				lostCount++
+			}
+		}
+	}
+	if lostCount != listenerCount+1 {
+		t.Errorf("lost_count=%d in the first collection, expected %d", lostCount, listenerCount+1)
+	}
 }
 
 func TestNewLinkIsAnnouncedOnlyWhereRoutesMayCrossIt(t *testing.T) {
