@@ -71,13 +71,14 @@ func (k *keyRefresh) reconcile(s *Session, now clock.Instant) {
 	ingress := s.selector.Ingress()
 	trust := s.endpoint.Trust()
 	isHost := s.config.Needs.IsHost()
-	usesKeys := isHost || s.HasToken()
+	usesKeys := func() bool { return isHost || s.HasToken() }
 	maxAge := protocol.KeySetLifetime / 2
 	if isHost {
 		maxAge = protocol.KeySetRefreshInterval - protocol.DeviceKeepalive
 	}
-	isForeground := k.isRequested || trust.Age() >= protocol.KeySetLifetime
-	isNeeded := usesKeys && (isForeground || trust.Age() >= maxAge)
+	age := trust.Age()
+	isForeground := k.isRequested || age >= protocol.KeySetLifetime
+	isNeeded := (isForeground || age >= maxAge) && usesKeys()
 	if ingress != nil && isNeeded && k.retry.IsDue(s.Loop, now, isForeground) {
 		k.isRequested = false
 		s.sendKeysRequest(now, ingress, &k.retry)
@@ -94,7 +95,7 @@ func (k *keyRefresh) reconcile(s *Session, now clock.Instant) {
 		budget := k.getOrCreateRetry(a)
 		isShared := a != ingress && k.isFetchingFrom(s, ingress) && !ingress.IsSuspect()
 		isAwaited := budget.Err == nil && (isHost || s.NeedsSessionNow())
-		if usesKeys && !isShared && budget.IsDue(s.Loop, now, isAwaited) {
+		if usesKeys() && !isShared && budget.IsDue(s.Loop, now, isAwaited) {
 			s.sendKeysRequest(now, a, budget)
 		}
 	}

@@ -28,7 +28,7 @@ const (
 
 func (s *Session) isLoginDue(now clock.Instant) bool {
 	isStaffHostStarting := s.config.NeedsIDToken && s.config.Needs.HasStartingListener()
-	if len(s.refusers) > 0 || !s.HasToken() && (s.NeedsSessionNow() || isStaffHostStarting) {
+	if len(s.refusers) > 0 || (s.NeedsSessionNow() || isStaffHostStarting) && !s.HasToken() {
 		return s.retry.IsDue(s.Loop, now, true)
 	}
 	// A host needs no session, but only a login tells it of renew_before_ms. A staff identity needs a session to renew.

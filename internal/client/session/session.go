@@ -265,10 +265,11 @@ func (s *Session) reconcileLogin(now clock.Instant) {
 	if s.successor != nil && !s.HasToken() {
 		s.adoptToken(now, s.successor)
 	}
-	if s.HasToken() && s.endpoint.Trust().IsRevoked(s.keyID, s.index) {
+	// Each step runs this, and HasToken costs a system call.
+	if s.endpoint.Trust().IsRevoked(s.keyID, s.index) && s.HasToken() {
 		s.DiscardToken(now, s.serial)
 	}
-	if s.HasToken() {
+	if len(s.waiting) > 0 && s.HasToken() {
 		s.waiting.Succeed()
 	}
 	for _, a := range s.selector.Attachments() {
