@@ -75,4 +75,4 @@ func (l *listener) deleteIfUnused(now clock.Instant) {
 	}
 }
 
-func (l *listener) isDeleted() bool { return l.service.cache.listeners[l.binding] != l }
+func (l *listener) isDeleted() bool { return !l.isListed && l.service.cache.listeners[l.binding] != l }

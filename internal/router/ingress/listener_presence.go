@@ -56,6 +56,7 @@ func (l *listener) setListing(now clock.Instant, isListed, isRetained bool) {
 	if l.isListed == isListed && l.isRetained == isRetained {
 		return
 	}
+	isSurplus := isListed && l.isSurplus()
 	l.isListed, l.isRetained = isListed, isRetained
 	l.service.outdateOffers()
 	if !l.isOffline() {
@@ -71,13 +72,25 @@ func (l *listener) setListing(now clock.Instant, isListed, isRetained bool) {
 		l.Timers.ScheduleBy(&l.monitor.timer, max(now, l.monitor.firstProbeAt.Add(l.routes.findLongestRoundTrip()+answerMargin)))
 	}
 	delete(l.service.missingAt, l.binding)
-	l.service.giveUpOpens()
+	if l.service.giveUpOpens(); isSurplus {
+		return
+	}
 	if l.service.watchers.Len() > 0 && (!l.isOffline() || l.service.findBestRank() >= unreachableRank) {
 		l.service.notifyClients(true, l.service.watchers.Values()...)
 	} else if l.isUnreachable() && now.Sub(l.monitor.firstProbeAt) >= idleWarningDelay {
 		// The devices of its idle circuits would otherwise each ask another router about it.
 		l.service.notifyClients(false, l.service.watchers.Values()...)
 	}
+}
+
+// isSurplus reports whether no watcher can be waiting for the listing of l: it is new, no stream has asked for a
+// binding that the ticket lacks, and another listener takes dials. The holders of offers still get an OfferOutdated.
+func (l *listener) isSurplus() bool {
+	isKnown := l.isListed || l.hasCircuits() || l.isUnreachable()
+	if isKnown || len(l.service.missingAt) > 0 {
+		return false
+	}
+	return slices.ContainsFunc(l.service.listeners, func(other *listener) bool { return other != l && other.computeRank() < retainedRank })
 }
 
 // locateIfOmitted asks for a ticket that must list the listener if it is online, in the name of a device that has a circuit to it.

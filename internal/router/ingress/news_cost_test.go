@@ -206,3 +206,31 @@ func TestSweepFreesAdmissionStateAndThenSkipsListener(t *testing.T) {
 		t.Errorf("credit=%v load=%v admitting_count=%d, expected none", dialed.credit, loaded.load, s.ingress.admittingListeners.Len())
 	}
 }
+
+func TestNewListenerIsAnnouncedOnlyToWatchersThatMayWait(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		prepare       func(*service)
+		expectedCount int
+	}{
+		"another listener takes dials": {func(*service) {}, 0},
+		"no listener takes dials":      {func(s *service) { s.listeners[1].monitor.state = listenerCutOff }, 1},
+		"a stream awaits its binding":  {func(s *service) { s.missingAt.record(1, 3) }, 1},
+	} {
+		s, cached := newIdleTicket(t)
+		cached.listeners[0].setReachability(s.now, listenerCutOff)
+		cached.watchers.Set(s.client, s.client)
+		testCase.prepare(cached)
+		listed := &wirev1.TicketListener{Binding: 3, Egresses: []*wirev1.TicketEgress{{RouterId: 2, Record: newRecord(3, 1)}}}
+		cached.storeListener(s.now, listed, &ticketAnswer{Ticket: new(wirev1.Ticket)})
+		if s.reachabilityCount != testCase.expectedCount {
+			t.Errorf("%s: reachability_count=%d, expected %d", name, s.reachabilityCount, testCase.expectedCount)
+		}
+	}
+}
+
+func TestRankingOfFewListenersDoesNotAllocate(t *testing.T) {
+	s, cached := newIdleTicket(t)
+	if count := testing.AllocsPerRun(4, func() { cached.rankListeners(s.now) }); count != 0 {
+		t.Errorf("allocation_count=%v, expected 0", count)
+	}
+}

@@ -27,6 +27,8 @@ const (
 	offlineSpread = 4 * time.Second
 	// idleWarningDelay is how long a listener is unreachable before the devices of its idle circuits are told, so that they can try another router.
 	idleWarningDelay = 3 * time.Second
+	// checkPeriod is the period of the instants that the checks of lost listeners share.
+	checkPeriod = time.Second
 )
 
 // reachability is what the ingress has observed of a listener. Only an unanswered probe raises it, never
@@ -194,8 +196,9 @@ func (l *listener) checkReachability(now clock.Instant) {
 	}
 	l.setReachability(now, max(monitor.state, l.classifySilence(now)))
 	l.locateIfOmitted(now)
-	closeAt, reason := l.findCloseDeadline()
+	closeAt, newReason := l.findCloseDeadline()
 	if now >= closeAt {
+		reason := newReason()
 		for _, lost := range slices.Clone(l.circuits) {
 			lost.closeTowardClient(now, reason)
 		}
@@ -223,7 +226,18 @@ func (l *listener) checkReachability(now clock.Instant) {
 		l.probe(now)
 	}
 	interval := max(l.computeTimeout(now, l.routes.findLongestRoundTrip()), min(silence/2, maxProbeInterval))
-	l.Timers.Schedule(&monitor.timer, min(now.Add(interval), closeAt))
+	l.Timers.Schedule(&monitor.timer, min(l.alignCheck(now, interval), closeAt))
+}
+
+// alignCheck returns the time of the next check, which is at most interval away. The listeners of a lost region then share
+// a wake-up, and their notices to a device share a write. Each router has its own phase, so that hosts get no burst.
+func (l *listener) alignCheck(now clock.Instant, interval time.Duration) clock.Instant {
+	dueAt := now.Add(interval)
+	if !l.isRetained || interval < checkPeriod {
+		return dueAt
+	}
+	const phaseStep = 618 * time.Millisecond
+	return dueAt.Add(-(time.Duration(dueAt) + time.Duration(l.Self)*phaseStep) % checkPeriod)
 }
 
 // isDormant reports whether a check can change nothing. A controller's announcement or an open restarts the timer.
@@ -233,18 +247,26 @@ func (l *listener) isDormant() bool {
 }
 
 // findCloseDeadline returns when the circuits of an unreachable listener close, or clock.Never.
-func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
+func (l *listener) findCloseDeadline() (closeAt clock.Instant, newReason func() *apiv1.Error) {
 	switch {
 	case l.hasCircuits() && l.hasExited() && (l.isOffline() && !l.isOmitted || l.host != 0 && !l.pool.IsAvailable()):
-		reason := newError(apierror.NoTerminator, "the listener left its routers %s ago", exitedTimeout)
-		reason.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED
-		return l.monitor.changedAt.Add(exitedTimeout), reason
+		return l.monitor.changedAt.Add(exitedTimeout), newExitedError
 	case !l.isOffline() || !l.hasCircuits() || l.isOmitted:
 		return clock.Never, nil
 	}
 	// After CIRCUIT_LOST the client would wait as long again for the same listener.
 	timeout := offlineTimeout + time.Duration(uint64(l.binding)%uint64(offlineSpread))
-	return max(l.monitor.firstProbeAt, l.offlineAt).Add(timeout), newError(apierror.NoTerminator, "the listener has been offline for over %s", offlineTimeout)
+	return max(l.monitor.firstProbeAt, l.offlineAt).Add(timeout), newOfflineError
+}
+
+func newExitedError() *apiv1.Error {
+	reason := newError(apierror.NoTerminator, "the listener left its routers %s ago", exitedTimeout)
+	reason.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED
+	return reason
+}
+
+func newOfflineError() *apiv1.Error {
+	return newError(apierror.NoTerminator, "the listener has been offline for over %s", offlineTimeout)
 }
 
 // hasExited reports whether each egress has seen the host's own close. A router that lacks its own listener needs no other proof.

@@ -73,3 +73,33 @@ func TestLostListenerIsCheckedOnlyWhileItHasCircuits(t *testing.T) {
 		t.Error("the listener is not checked after a controller has announced its return")
 	}
 }
+
+// A device has idle circuits to several lost hosts, and each separate notice costs a write, a wake-up and a read.
+func TestChecksOfLostListenersShareTheirInstants(t *testing.T) {
+	f := newFixture(t)
+	var lost []*listener
+	for index := range uint64(20) {
+		ticket := &wirev1.Ticket{Listeners: []*wirev1.TicketListener{{Binding: index + 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}}}
+		cached := f.ingress.tickets.getOrCreate(f.now, ticketKey{id: ids.Service(index + 1)})
+		cached.store(f.now, &ticketAnswer{Ticket: ticket})
+		f.runFor(10 * time.Millisecond)
+		f.client.addCircuit(f.now, cached.listeners[0], index+1, 0)
+		cached.listeners[0].setListing(f.now, true, true)
+		lost = append(lost, cached.listeners[0])
+	}
+	instantCount, warnedCount := 0, 0
+	for range 5000 {
+		f.runFor(time.Millisecond)
+		previousCount := warnedCount
+		warnedCount = 0
+		for _, each := range lost {
+			warnedCount += each.service.watchers.Len()
+		}
+		if warnedCount > previousCount {
+			instantCount++
+		}
+	}
+	if warnedCount != len(lost) || instantCount > 2 {
+		t.Errorf("warned_count=%d instant_count=%d, expected %d and at most 2", warnedCount, instantCount, len(lost))
+	}
+}

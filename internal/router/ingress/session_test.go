@@ -33,7 +33,8 @@ type fixture struct {
 	client  *Client
 	now     clock.Instant
 	// closeCode is from the last CloseChannel that the client was sent.
-	closeCode apierror.Code
+	closeCode         apierror.Code
+	reachabilityCount int
 	// log is the feed of the controller, at index.
 	log        feed.Log
 	index      uint64
@@ -50,6 +51,8 @@ func (*fixture) NewHeartbeat(clock.Instant) *wirev1.Heartbeat       { return &wi
 func (f *fixture) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
 	if toClient, _ := message.(*wirev1.EdgeMessage); toClient.GetClose() != nil {
 		f.closeCode = apierror.Code(toClient.GetClose().Error.GetCode())
+	} else if toClient.GetReachability() != nil {
+		f.reachabilityCount++
 	}
 }
 

@@ -55,10 +55,10 @@ func (s *service) rankIfOutdated(now clock.Instant) {
 // rankListeners follows each change of the records or the settings of the ticket's listeners.
 func (s *service) rankListeners(now clock.Instant) {
 	s.rankedDigest, s.isRankOutdated = s.cache.pool.Feed.SettingsDigest(), false
-	priorities := make([]discovery.Priority, len(s.listeners))
-	var returning []discovery.Priority
+	// Constant capacities keep both on the stack for most services.
+	priorities, ascending := make([]discovery.Priority, 0, discovery.TicketSize), make([]discovery.Priority, 0, discovery.TicketSize)
 	for index, listed := range s.listeners {
-		priorities[index] = listed.computePriority()
+		priorities = append(priorities, listed.computePriority())
 		// A frame from the listener overrules the controllers, so computeRank adds this.
 		priorities[index].Class &^= discovery.Offline
 		if listed.avoidance.update(now, priorities[index].IsSlow, listed.hasSlowRecord()) {
@@ -68,11 +68,13 @@ func (s *service) rankListeners(now clock.Instant) {
 			priorities[index] = markSlow(priorities[index])
 		}
 		if now < listed.avoidance.returnEndsAt {
-			returning = append(returning, markSlow(priorities[index]))
+			ascending = append(ascending, markSlow(priorities[index]))
 		}
 	}
 	isSameRank := func(a, b discovery.Priority) bool { return a.CompareRank(b) == 0 }
-	ascending := slices.CompactFunc(slices.SortedFunc(slices.Values(append(returning, priorities...)), discovery.Priority.CompareRank), isSameRank)
+	ascending = append(ascending, priorities...)
+	slices.SortFunc(ascending, discovery.Priority.CompareRank)
+	ascending = slices.CompactFunc(ascending, isSameRank)
 	for index, listed := range s.listeners {
 		rank, _ := slices.BinarySearchFunc(ascending, priorities[index], discovery.Priority.CompareRank)
 		avoidedRank, _ := slices.BinarySearchFunc(ascending, markSlow(priorities[index]), discovery.Priority.CompareRank)
