@@ -104,3 +104,9 @@ The simulator's own check of every idle stream takes 0.2 cores of such a machine
 - **One controller for each ingress's records** was not built. The others must join whenever they hear other routers, and repeat their log. That is the case in a return and under lateness, where the saving would matter.
   So an ingress still decodes five copies: 0.7 of the 3.5 s that control messages took in the slice, and 0.8 more to recognize them.
 - **Subscribing only to dialed services** was not built. The first dial of every other service would go to a dead or slow host.
+
+## A returning egress was taken for a copy
+
+An ingress skips a record that equals the last announced one, unless the egress was lost in between. It forgot a loss after 20 s, but kept the record.
+An egress that was only cut off returns with the same incarnation and versions, so after a longer partition its listeners stayed offline until the next ticket.
+A record now counts as a copy only for as long as a loss would be remembered. The tests had let the egress return at once.

@@ -13,6 +13,8 @@
 | A stream from one snapshot | Chosen. `List` is still called first, with a limit of 10,000, so small clusters keep its failover, and v0.4.1 still answers. |
 
 A failed export used to print nothing. Now it may have printed half, which `apply --prune` would turn into deletions. So it ends with an invalid document.
+At first that was appended after an error, which a killed process (SIGKILL, or SIGHUP from a lost terminal) never does. Identities precede services and policies, so pruning with that file deleted all of those.
+Now every write but the last ends inside a document, after `kind:`.
 
 | 3 million identities, four shared cores | Before | Streamed |
 |---|---|---|
@@ -26,6 +28,8 @@ A failed export used to print nothing. Now it may have printed half, which `appl
 
 The command compares the manifest with a stream of the identities, drops those that would not change, turns `--prune` into deletes, and sends one transaction with `expected_index`.
 A seeded test applies 2,000 whole and reduced transactions, and compares the states. Only identities are dropped: 100,000 services and policies fit in one request.
+A review found two differences that the test, which had no staff, could not. The store refuses a prune that drops a blocked person's provider, but not the same explicit deletes, so the command now makes that check itself.
+And an `--expected-index` beyond the cluster's was lowered, where the whole transaction is refused.
 
 Without the condition, a concurrent write to one dropped and one sent identity would be half overwritten. With it, any other write during the comparison, which takes some seconds, fails the attempt.
 So a cluster that enrolls devices every second needs a pause. A condition on a digest of the dropped identities would avoid that, but the log would have to hash millions of them while it applies.

@@ -14,9 +14,6 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// incompleteExportMarker is no valid document, so that `apply --prune` refuses what a failed export has written.
-const incompleteExportMarker = "---\nkind: the export has failed, and is incomplete\n"
-
 func (a *application) newExportCommand() *cobra.Command {
 	request := &apiv1.ListRequest{Kinds: manifest.SelectionKinds}
 	command := &cobra.Command{
@@ -25,15 +22,12 @@ func (a *application) newExportCommand() *cobra.Command {
 			if a.format == output.JSON {
 				return a.format.Stream(a.stdout, func(writer *bufio.Writer) error { return a.exportJSON(ctx, api, request, writer) })
 			}
-			hasWritten := false
-			err := a.visitExported(ctx, api, request, func(objects []*apiv1.Object) error {
-				hasWritten = hasWritten || len(objects) > 0
-				return manifest.WriteDocuments(a.stdout, objects)
-			})
-			if err != nil && hasWritten {
-				fmt.Fprint(a.stdout, incompleteExportMarker)
+			writer := manifest.DocumentWriter{Writer: a.stdout}
+			if err := a.visitExported(ctx, api, request, writer.WriteObjects); err != nil {
+				writer.Abort()
+				return err
 			}
-			return err
+			return writer.Close()
 		}),
 	}
 	addLinearizableFlag(command, &request.Linearizable)
