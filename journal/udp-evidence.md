@@ -60,7 +60,7 @@ Still open: containers that share a network namespace and not `/dev/shm`; Window
 `TestLateReplyReachesNoCallerOfHostWithAnotherFile` fails without the table.
 
 A review found that the table named a file by its path. Containers usually have different files at one path, so sharing `/dev/shm` did not keep them apart.
-Each file now has a random ID. The device and inode of its directory would not do, because a new container can get its predecessor's. A record that a truncation had cut also made its port unusable in the table.
+Each file now has a random ID. The device and inode of its directory would not do, because a new container can get its predecessor's. A record that a truncation had cut also made its port unusable in the table, and a hard link in the table's place made a host write to another file.
 
 That test once timed out. Its helper sent late datagrams to 600 closed ports, one of which a parallel test's server had taken, and that server took it for a request.
 Eight parallel processes with 8 runs each timed out 3 times. With servers that skip such a datagram, none of 160 runs did.

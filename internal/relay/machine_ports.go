@@ -75,8 +75,8 @@ func (m *machinePorts) openFile() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !listed.Mode().IsRegular() {
-		return nil, fmt.Errorf("path=%s has mode=%s, expected a regular file", path, listed.Mode())
+	if !listed.Mode().IsRegular() || hasOtherLinks(listed) {
+		return nil, fmt.Errorf("path=%s has mode=%s, expected a regular file with no other hard link", path, listed.Mode())
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {

@@ -1,0 +1,10 @@
+//go:build unix
+
+package relay
+
+import (
+	"os"
+	"syscall"
+)
+
+func hasOtherLinks(info os.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 1 }
