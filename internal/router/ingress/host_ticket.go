@@ -59,6 +59,8 @@ type hostLocator struct {
 	locateTimer   clock.Timer
 	locateBackoff liveness.Backoff
 	isSuspected   bool
+	// hasStreamWatcher says that a watcher has asked for one binding, as a stream without a circuit does. A dial repeats its own requests.
+	hasStreamWatcher bool
 }
 
 // mayListHosts is false for a ticket whose key does not suit the service, whose setting may have changed.
@@ -98,9 +100,17 @@ func (s *service) locateHost(now clock.Instant) {
 	}
 }
 
+// addStreamWatcher restarts the requests, which may have stopped while nothing waited.
+func (s *service) addStreamWatcher(now clock.Instant) {
+	if s.hasStreamWatcher = true; !s.locateTimer.IsScheduled() {
+		s.locateHost(now)
+	}
+}
+
 func (s *service) handleLocateTimer(now clock.Instant) {
 	isLost := len(s.unreachable)+len(s.missingAt) > 0
-	isAwaited := s.circuitCount+s.watchers.Len() > 0
+	s.hasStreamWatcher = s.hasStreamWatcher && s.watchers.Len() > 0
+	isAwaited := s.circuitCount > 0 || s.hasStreamWatcher
 	if s.isSuspected || isLost && isAwaited {
 		s.isSuspected = false
 		s.cache.refreshes.Add(s, now)

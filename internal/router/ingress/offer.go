@@ -29,6 +29,9 @@ func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Bindin
 	if len(cached.unreachable) > 0 || binding != 0 && !cached.canOffer(binding) {
 		cached.watchers.Set(c, c)
 		offer.Reachability = cached.describeReachability()
+		if binding != 0 && cached.host != "" {
+			cached.addStreamWatcher(now)
+		}
 	}
 	for _, listed := range cached.listeners {
 		if cached.host != "" {

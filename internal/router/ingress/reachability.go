@@ -315,7 +315,9 @@ func (l *listener) hasEgressAnswered(egress ids.Router) bool {
 func (l *listener) recordAbsence(now clock.Instant, index int, hasExited bool) {
 	l.monitor.absentAt[index], l.monitor.isExitReported[index] = now, hasExited
 	l.routes.routes[index].receivedAt = now
-	l.service.locateHost(now)
+	if l.isListed {
+		l.service.locateHost(now)
+	}
 	if l.monitor.firstProbeAt == 0 {
 		// An earlier answer proves nothing, since a listener replies on one route only.
 		if l.monitor.absentAt[1-index] != 0 || l.routes.routes[1-index].path.Len() == 0 {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // The client keeps its offer, whose listener the ingress no longer knows.
@@ -37,5 +39,25 @@ func TestCallerWithoutPermissionLearnsNothingWithoutControllers(t *testing.T) {
 		if err := s.dialAndWait(s.client, nameHost(host, pattern{})).dialError; err == nil || apierror.CodeOf(err) != apierror.CodeOf(expected) {
 			t.Errorf("dial of %s: error = %v, expected %v", host.name, err, expected)
 		}
+	}
+}
+
+func TestIngressStopsLocatingHostAfterFailedDial(t *testing.T) {
+	s := newIdleHostScript(t)
+	s.host.crash(stateExited)
+	s.expectPromptFailure(s.host.name, apierror.NoTerminator, "is offline")
+	s.runFor(2 * time.Second)
+	requestCount := 0
+	for _, r := range s.routers {
+		r.filter = func(conn *connection, sent frame) {
+			message := new(wirev1.RouterMessage)
+			if conn.peer.owner.controller != nil && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil {
+				requestCount += len(message.GetTickets().GetHosts())
+			}
+			conn.queue(sent)
+		}
+	}
+	if s.runFor(time.Minute); requestCount > 3 {
+		t.Errorf("request_count=%d for a host that nothing waits for, expected at most 3", requestCount)
 	}
 }
