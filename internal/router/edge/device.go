@@ -89,7 +89,7 @@ func (d *Device) handleFrame(now clock.Instant, frameType protocol.FrameType, fl
 		}
 		return err == nil
 	case protocol.FrameRouted:
-		return d.server.egress.HandleHostFrame(now, d.acquireHost(), flags, payload)
+		return d.server.egress.HandleHostFrame(now, d.acquireHost(now), flags, payload)
 	case protocol.FrameMessage:
 		message := new(wirev1.DeviceMessage)
 		if message.UnmarshalVT(payload) != nil {
@@ -103,9 +103,10 @@ func (d *Device) handleFrame(now clock.Instant, frameType protocol.FrameType, fl
 	return false
 }
 
-func (d *Device) acquireHost() *egress.Host {
+func (d *Device) acquireHost(now clock.Instant) *egress.Host {
 	if d.host == nil {
 		d.host = egress.NewHost(d.conn)
+		d.server.egress.SetHostIdle(now, d.host, d.isIdle())
 		d.pendingBinds = map[uint64]*pendingBind{}
 	}
 	return d.host

@@ -106,7 +106,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 	if expected := protocol.DeriveBinding(d.identity.PublicKey, request.HandshakeKey); ids.Binding(request.Binding) != expected {
 		return apierror.New(apierror.InvalidArgument, "binding=%x does not follow from the keys: expected=%x", request.Binding, expected)
 	}
-	host := d.acquireHost()
+	host := d.acquireHost(now)
 	if len(d.pendingBinds) > 2*egress.MaxBindCount {
 		clear(d.pendingBinds)
 	}

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -162,20 +163,29 @@ func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol
 	if hasChanged {
 		e.announceVerdict(now, host)
 	}
-	interval := idleProbeInterval
-	if monitor.isIdle {
-		interval = batteryProbeInterval
-	} else if monitor.score.NeedsProbes() {
-		interval = score.ProbeInterval / 2
-	} else if monitor.score.IsAvoided() {
-		interval = avoidedProbeInterval
-	} else if monitor.requestID < initialProbeCount {
-		interval = score.ProbeInterval
-	}
+	interval := host.selectProbeInterval()
 	monitor.sampledAt, monitor.reachedAt, monitor.openCount = now, monitor.dueAt, 0
 	// A fixed interval could stay in phase with the period of a CPU quota.
 	e.scheduleProbe(host, now.Add(e.DrawDuration(interval/2, interval*3/2)))
 	return true
+}
+
+// selectProbeInterval returns the mean time from an answer to the next probe that no open causes.
+func (h *Host) selectProbeInterval() time.Duration {
+	switch monitor := &h.monitor; {
+	case monitor.isIdle:
+		return batteryProbeInterval
+	case !slices.ContainsFunc(h.terminators.Values(), func(bound *terminator) bool { return !bound.presence.IsAddressable }):
+		// No dial chooses among such hosts, and a late router would otherwise add up to 20 probes a second for each.
+		return idleProbeInterval
+	case monitor.score.NeedsProbes():
+		return score.ProbeInterval / 2
+	case monitor.score.IsAvoided():
+		return avoidedProbeInterval
+	case monitor.requestID < initialProbeCount:
+		return score.ProbeInterval
+	}
+	return idleProbeInterval
 }
 
 // mayHaveTimedOut reports whether the host may have heard nothing from this router for so long that it has closed the connection.
