@@ -21,6 +21,8 @@ const (
 	feedbackDelay = 250 * time.Millisecond
 	// idleDuration is the time without a queue that ends a level.
 	idleDuration = time.Second
+	// refusalFeedbackDelay is the mean time until a refused source obeys a lower level. It sends nothing, so it keeps its Load for Lifetime.
+	refusalFeedbackDelay = Lifetime / 2
 	// fullDuration is how long a backlog stands before the server counts as full.
 	fullDuration = 1500 * time.Millisecond
 	// maxQuietTaskCount is the mean of waiting tasks from which sources count as busy. An interval slows those, and
@@ -58,6 +60,8 @@ type Level struct {
 	updatedAt    clock.Instant
 	// queuedAt is when a backlog was last seen, and spareAt when the server last had capacity to spare.
 	queuedAt, spareAt clock.Instant
+	// idleDelay is the time after queuedAt in which an empty queue does not yet show that the level can end.
+	idleDelay time.Duration
 	// isFull says that the load exceeds the capacity, and that no stall or burst explains it. It lasts as long as the level.
 	isFull bool
 	// load is nil unless some peer may hold a level.
@@ -100,8 +104,13 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	startRate := max(float64(max(l.startCount, 1))/elapsed.Seconds(), l.minCapacity)
 	// The first estimate gives each waiting source an equal share. A stall would make it too long, so it counts the rate before the stall.
 	estimate := min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/max(l.capacity, startRate)), SourceTimeout/2)
-	switch idle := now.Sub(l.queuedAt); {
-	case idle >= idleDuration:
+	if isQueued {
+		if l.idleDelay = 0; l.interval > 0 && l.obeyedInterval > QuietInterval {
+			l.idleDelay = refusalFeedbackDelay
+		}
+	}
+	switch {
+	case l.measureIdleShare(now) >= 1:
 		l.interval, l.isFull, l.capacity = 0, false, smooth(l.capacity, startRate, elapsed, idleDuration)
 	case isQueued && backlog.Delay > targetDelay && l.interval < estimate/8:
 		// A level that has nearly ended would take seconds to rise again.
@@ -125,6 +134,11 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	} else {
 		l.load = nil
 	}
+}
+
+// measureIdleShare returns the time without a queue, beyond idleDelay, as a share of idleDuration.
+func (l *Level) measureIdleShare(now clock.Instant) float64 {
+	return max(0, now.Sub(l.queuedAt)-l.idleDelay).Seconds() / idleDuration.Seconds()
 }
 
 // selectMinRatio bounds one fall of the interval. Sources resume later than it falls, and their excess would add to a backlog that outlasts drainDuration.
@@ -158,7 +172,7 @@ func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRa
 	targetRate := max(l.capacity-excessLength/drainDuration.Seconds(), l.capacity*0.5)
 	ratio := min(max(arrivalRate/targetRate, minRatio), 2)
 	// Without a queue the capacity may be higher than it was, or the load lower, so the level falls ever faster.
-	ratio /= 1 + math.Pow(2*idle.Seconds()/idleDuration.Seconds(), 4)
+	ratio /= 1 + math.Pow(2*l.measureIdleShare(now), 4)
 	l.interval = min(max(time.Duration(float64(l.obeyedInterval)*ratio), time.Microsecond), limit)
 	l.obeyedInterval = time.Duration(smooth(float64(l.obeyedInterval), float64(l.interval), elapsed, feedbackDelay+min(l.obeyedInterval, feedbackDelay)))
 }

@@ -37,6 +37,32 @@ func TestLevelLastsWhileLateTasksWait(t *testing.T) {
 	}
 }
 
+// Refused sources obey a lower level only once their Load has expired, so until then few arrivals prove no spare capacity.
+func TestLevelOfRefusedSourcesFallsGraduallyAndEnds(t *testing.T) {
+	level, now := Level{}, clock.Instant(time.Hour)
+	runLevel := func(duration time.Duration, arrivalCount int, backlog Backlog) time.Duration {
+		for range duration / updateInterval {
+			for source := range uint64(arrivalCount) {
+				level.RecordArrival(source)
+			}
+			level.RecordStarts(min(arrivalCount, 10))
+			now = now.Add(updateInterval)
+			level.Update(now, backlog)
+		}
+		return level.interval
+	}
+	initial := runLevel(500*time.Millisecond, 100, Backlog{Delay: RefusalTimeout, Length: 400, KeyCount: 400})
+	if initial <= QuietInterval {
+		t.Fatalf("interval=%s at ten times the capacity, expected over %s", initial, QuietInterval)
+	}
+	if interval := runLevel(idleDuration, 5, Backlog{}); interval < initial/20 {
+		t.Errorf("interval=%s after idle_duration=%s, expected at least %s", interval, idleDuration, initial/20)
+	}
+	if interval := runLevel(refusalFeedbackDelay, 5, Backlog{}); interval != 0 {
+		t.Errorf("interval=%s after idle_duration=%s, expected 0", interval, idleDuration+refusalFeedbackDelay)
+	}
+}
+
 func TestOnlyStandingQueueShedsTasks(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		round             time.Duration
