@@ -26,6 +26,7 @@ type environment struct {
 	pool          *controllers.Pool
 	links         *link.Table
 	probeCredit   liveness.Credit
+	transitCredit transitCredit
 	lastRequestID uint64
 	closeTimes    closeTimes
 	// admittingListeners holds each listener whose listenerAdmission is not zero.

@@ -57,7 +57,6 @@ type Ingress struct {
 
 	// routerLoads holds the levels of other routers, by the path to each.
 	routerLoads         map[protocol.Path]overload.Report
-	transitCredit       transitCredit
 	hitCount, missCount uint64
 	// members is from the last HandleConfig.
 	members []*wirev1.ControllerInfo

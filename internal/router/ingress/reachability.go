@@ -75,6 +75,8 @@ func (l *listener) computeTimeout(now clock.Instant, roundTrip time.Duration) ti
 	margin := answerMargin
 	if !l.isRetained && l.isKnownLate(now) {
 		margin = lateAnswerMargin
+	} else if l.transitCredit.limits(now, l) {
+		margin = sharedQueueMargin
 	}
 	return (roundTrip+l.findHostRoundTrip())*9/8 + margin
 }

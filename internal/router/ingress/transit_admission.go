@@ -17,6 +17,9 @@ const (
 	// A queue counts as shared once every answer has waited in it for minSharedQueueDuration, from minQueuedHostCount hosts.
 	minSharedQueueDuration = 250 * time.Millisecond
 	minQueuedHostCount     = 4
+	// sharedQueueMargin replaces answerMargin behind such a queue, which the credit keeps near 200 ms. Otherwise each
+	// answer is overdue, and the probes of the listeners, which overtake the queue, take a third of the line.
+	sharedQueueMargin = 300 * time.Millisecond
 )
 
 // transitCredit bounds an ingress's unanswered opens over transit routers, to all listeners together. A full line
