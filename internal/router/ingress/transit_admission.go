@@ -35,6 +35,8 @@ type transitCredit struct {
 	enforcedUntil clock.Instant
 	// lastTransit is the first transit router on the route of the last answer.
 	lastTransit ids.Router
+	// isLastAnswerLate says that it took longer than answerMargin allows, which is less than the wait that shrinks the credit.
+	isLastAnswerLate bool
 }
 
 func (c *transitCredit) isEnforced(now clock.Instant) bool {
@@ -65,13 +67,13 @@ func (c *transitCredit) recordQueueing(now clock.Instant, host ids.Identity, has
 	}
 }
 
-// selectRouteIndex returns the route of the last answer, or the other one if that answer had queued.
+// selectRouteIndex returns the route of the last answer, or the other one if that answer was late or had queued.
 func (c *transitCredit) selectRouteIndex(target *listener) int {
 	for index, each := range target.routes.routes {
 		if each.path.Len() < minTransitPathLength || each.path.At(1) != c.lastTransit {
 			continue
 		}
-		if len(c.queuedHosts) > 0 {
+		if len(c.queuedHosts) > 0 || c.isLastAnswerLate {
 			return 1 - index
 		}
 		return index
@@ -97,6 +99,7 @@ func (c *circuit) recordTransitAnswer(now clock.Instant, path protocol.Path) {
 	}
 	credit := &c.client.ingress.transitCredit
 	credit.recordQueueing(now, c.listener.host, credit.RecordAnswer(now, uint64(c.client.identity), c.transitRequest))
+	credit.isLastAnswerLate = now.Sub(c.openedAt) > c.listener.routes.findLongestRoundTrip()+c.listener.findHostRoundTrip()+answerMargin
 	credit.lastTransit = path.At(min(1, path.Len()-1))
 	credit.scheduleWaitingOpens(now)
 }
