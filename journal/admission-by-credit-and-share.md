@@ -153,5 +153,37 @@ A real ingress at 0.15 of a core and 2 and 5 times 800 connects a second served 
 `TestRouterOverloadWithManyListenersEndsWithItsCause/egress` failed with 1 to 3 of 90 seeds. While a late queue drained, the level halved every 50 ms, the sources overshot, and that added a second of backlog.
 It now falls by at most a fifth while the backlog exceeds 0.5 s of work. With a bound of 1.8 s in place of the test's 2, 7 of 36 seeds failed before and none after. A lower floor on the target rate gained nothing.
 
-**Not fixed:** `TestOverloadByQuietDevicesEndsWithItsCause/factor=10` fails with 6 of 24 other seeds. In the one that was traced, the host stayed full for 4 s at half its capacity.
-Telling each device of the end of its level changed none of the six. `TestFullLinesOfTransitRoutersWithManyListenersCauseNoCollapse` fails with 2 to 4 of 48.
+`TestOverloadByQuietDevicesEndsWithItsCause/factor=10` failed with 6 of 24 other seeds. In the one that was traced, the host stayed full for 4 s at half its capacity.
+Telling each device of the end of its level changed none of the six. `TestFullLinesOfTransitRoutersWithManyListenersCauseNoCollapse` failed with 2 to 4 of 48.
+
+## A level that ended before its sources could obey it
+
+In the two traced failures of `TestOverloadByQuietDevicesEndsWithItsCause/factor=10`, the level ended while the tenfold load lasted. Once the late queue had drained, it fell from 11 s to 0.2 s within 2 s, and the arrivals stayed at half the capacity: a refused device sends nothing, so it keeps its old level for 1.5 s.
+Then all returned at once, and 300 late opens queued again. Where that happened in the load's last second, they outlasted the bound of the recovery.
+
+| Change | Seeds that fail | Goodput |
+|---|---|---|
+| None | 6 of 24 | 58 to 97% |
+| A second onset restores the last full level | 1 of 15 | 66 to 96% |
+| **The idle time of a level beyond 1 s counts from 0.75 s after its queue** | **0 of 48** | **67 to 100%** |
+| The same with 1 s | 1 of 33, by a late recovery | 69 to 100% |
+| 0.75 s, and the obeyed level falls with a time constant of 1.5 s | 1 of 15 | 70 to 84% |
+
+The cost is that such a level outlasts its queue by up to 0.75 s more.
+
+## Probes that kept a transit line full
+
+In the traced failures of the recovery in `TestFullLinesOfTransitRoutersWithManyListenersCauseNoCollapse`, the lines filled again at half of their capacity.
+The shared credit sent all opens on one route until its queue reached 200 ms, but a listener is probed when its answer is 50 ms late. Each of 60 listeners then cost five to seven urgent probes, which overtake the queue: with their answers, a third of all frames.
+
+| Change | Seeds that fail |
+|---|---|
+| None | 6 of 96 |
+| The next open takes the other route after an answer that is 50 ms late | 2 of 48 |
+| The same at 25 ms | 6 of 48 |
+| At 50 ms, and each late answer prolongs the shared credit | 1 of 48 |
+| A margin of 300 ms before a probe while the shared credit is enforced | 2 of 96 |
+| **That margin, and the other route at 50 ms** | **1 of 96** |
+
+The cost is that an ingress behind a shared queue notices a dead listener or route 250 ms later.
+**Not fixed:** with seed 57 all opens stay on one line, at 90% of its capacity, for a reason that was not found. The probes return when the credit ends, and the repeats of opens fill the lines before it is enforced again.
