@@ -169,7 +169,8 @@ Then all returned at once, and 300 late opens queued again. Where that happened 
 | The same with 1 s | 1 of 33, by a late recovery | 69 to 100% |
 | 0.75 s, and the obeyed level falls with a time constant of 1.5 s | 1 of 15 | 70 to 84% |
 
-The cost is that such a level outlasts its queue by up to 0.75 s more.
+The cost is that such a level outlasts its queue by up to 0.75 s more. The table's rows changed every level, which broke the bounds of recovery and goodput in the scheduler's own tests, from 0.25 s on.
+So only a credit's level has the delay. It was the one that ended in the traces, and its waiting opens cannot be refused.
 
 ## Probes that kept a transit line full
 

@@ -29,6 +29,9 @@ const (
 	baseDelayWindow = 5 * time.Second
 	// creditProbeInterval is the time without a start after which one task starts without credit.
 	creditProbeInterval = 100 * time.Millisecond
+	// refusalFeedbackDelay is the mean time until a refused source obeys a lower level: it sends nothing, so it keeps its Load for Lifetime.
+	// A Credit's level waits that long before it ends, because the tasks of a second onset would wait for seconds, and cannot be refused.
+	refusalFeedbackDelay = Lifetime / 2
 )
 
 // Credit bounds the unanswered requests to one server, and so every queue on the way to it, also one that no node measures.
@@ -62,7 +65,9 @@ func (r Request) ExcludeDelay(delay time.Duration) Request {
 
 // NewCredit returns an idle Credit. path names the way to the server in refusals and in its Load.
 func NewCredit(path string) *Credit {
-	return &Credit{queue: newQueue(path, maxAnswerGap), path: path, limit: initialCredit, heldCounts: map[uint64]int{}}
+	created := &Credit{queue: newQueue(path, maxAnswerGap), path: path, limit: initialCredit, heldCounts: map[uint64]int{}}
+	created.level.refusalIdleDelay = refusalFeedbackDelay
+	return created
 }
 
 // RecordReport takes the level of a node on the way, which knows its own queue better than the answers show it, and which refusals name.

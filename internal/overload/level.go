@@ -21,8 +21,6 @@ const (
 	feedbackDelay = 250 * time.Millisecond
 	// idleDuration is the time without a queue that ends a level.
 	idleDuration = time.Second
-	// refusalFeedbackDelay is the mean time until a refused source obeys a lower level. It sends nothing, so it keeps its Load for Lifetime.
-	refusalFeedbackDelay = Lifetime / 2
 	// fullDuration is how long a backlog stands before the server counts as full.
 	fullDuration = 1500 * time.Millisecond
 	// maxQuietTaskCount is the mean of waiting tasks from which sources count as busy. An interval slows those, and
@@ -61,7 +59,8 @@ type Level struct {
 	// queuedAt is when a backlog was last seen, and spareAt when the server last had capacity to spare.
 	queuedAt, spareAt clock.Instant
 	// idleDelay is the time after queuedAt in which an empty queue does not yet show that the level can end.
-	idleDelay time.Duration
+	// It is refusalIdleDelay if the level was then beyond QuietInterval, and otherwise 0.
+	idleDelay, refusalIdleDelay time.Duration
 	// isFull says that the load exceeds the capacity, and that no stall or burst explains it. It lasts as long as the level.
 	isFull bool
 	// load is nil unless some peer may hold a level.
@@ -106,7 +105,7 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	estimate := min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/max(l.capacity, startRate)), SourceTimeout/2)
 	if isQueued {
 		if l.idleDelay = 0; l.interval > 0 && l.obeyedInterval > QuietInterval {
-			l.idleDelay = refusalFeedbackDelay
+			l.idleDelay = l.refusalIdleDelay
 		}
 	}
 	switch {

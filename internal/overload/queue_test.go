@@ -39,7 +39,7 @@ func TestLevelLastsWhileLateTasksWait(t *testing.T) {
 
 // Refused sources obey a lower level only once their Load has expired, so until then few arrivals prove no spare capacity.
 func TestLevelOfRefusedSourcesFallsGraduallyAndEnds(t *testing.T) {
-	level, now := Level{}, clock.Instant(time.Hour)
+	level, now := &NewCredit("path").level, clock.Instant(time.Hour)
 	runLevel := func(duration time.Duration, arrivalCount int, backlog Backlog) time.Duration {
 		for range duration / updateInterval {
 			for source := range uint64(arrivalCount) {
