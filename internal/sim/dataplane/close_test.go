@@ -15,6 +15,29 @@ func (t *transfer) closeStream() {
 	t.client.owner.runStep(func(now clock.Instant) { t.client.stream.Close(now) })
 }
 
+// scheduleClose calls Close some time after the whole reply has been read, and sometimes Shutdown after that.
+func (e *streamEnd) scheduleClose() {
+	d := e.owner
+	if e.isCloseScheduled || e.readSize < e.replySize || e.writtenSize < e.queuedSize {
+		return
+	}
+	e.isCloseScheduled = true
+	d.runAfter(d.drawDuration(0, drawItem(d.world, time.Millisecond, 3*time.Second)), func(now clock.Instant) {
+		d.counts["closed streams"]++
+		e.isWriteClosed = true
+		e.stream.Close(now)
+		if d.random.IntN(3) == 0 {
+			d.runAfter(d.drawDuration(0, time.Second), e.stream.RequestImmediateAck)
+		}
+	})
+}
+
+func TestSimulationWithClose(t *testing.T) {
+	runWorlds(t, 36, []string{"closed streams", "completed streams"}, func(seed uint64, isTraced bool) *world {
+		return runSeed(t, runKinds, seed, isTraced, func(w *world) { w.closesAfterReply = true })
+	})
+}
+
 var keptRequestPattern = pattern{earlySize: 256, replySize: 1000, isKeptOpen: true}
 
 func TestCloseOfASoleStreamWaitsAtNoHop(t *testing.T) {

@@ -6,7 +6,7 @@
 //	HOLDFAST_SEED=7 HOLDFAST_TRACE=frames go test -v -run 'TestSimulation$'
 //	HOLDFAST_FIRST_SEED=1000 HOLDFAST_SEEDS=5000 go test -run 'TestSimulation$'
 //
-// TestPartialKnowledge takes the same variables.
+// TestPartialKnowledge and TestSimulationWithClose take the same variables.
 //
 // Key material comes from the process's one seeded source, so a process runs one seed at a time.
 package dataplane

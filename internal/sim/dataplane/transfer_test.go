@@ -60,7 +60,9 @@ type transfer struct {
 	ingressChangeCount uint64
 	// isAborted says that an application has given up the dial or the stream.
 	isAborted bool
-	cancel    dialmachine.Cancel
+	// isClosedByClient says that only the client's Close ends the stream.
+	isClosedByClient bool
+	cancel           dialmachine.Cancel
 }
 
 // streamEnd is the application at one end of a stream.
@@ -78,7 +80,7 @@ type streamEnd struct {
 	longestDelay time.Duration
 	// isFinishing closes the stream after the queued data.
 	isFinishing, isWriteClosed, hasReadEOF bool
-	isPumpScheduled                        bool
+	isPumpScheduled, isCloseScheduled      bool
 	// endedAt is when the application saw the stream end, with err.
 	endedAt clock.Instant
 	err     error
@@ -112,6 +114,7 @@ func (t *transfer) generatePayload(isFromClient bool, offset, size int) []byte {
 // dial starts a transfer. The client must be running.
 func (d *device) dial(service string, shape pattern) *transfer {
 	t := &transfer{pattern: shape, number: len(d.transfers), service: service, startedAt: d.now}
+	t.isClosedByClient = d.closesAfterReply && !shape.isKeptOpen && !d.isWorkloadOver
 	t.client = &streamEnd{transfer: t, owner: d, startCount: d.startCount, queuedSize: shape.earlySize, writtenSize: shape.earlySize}
 	d.transfers = append(d.transfers, t)
 	d.trace("%s dials %s for stream %d: %+v", d.name, service, t.number, shape)
@@ -157,7 +160,7 @@ func (d *device) acceptStream(now clock.Instant, stream *endpoint.Stream) {
 
 func (e *streamEnd) start(stream *endpoint.Stream, size int, period time.Duration) {
 	e.stream = stream
-	e.isFinishing = !e.isKeptOpen
+	e.isFinishing = !e.isKeptOpen && !e.isClosedByClient
 	stream.Observer = e
 	e.write(size)
 	var repeat func(clock.Instant)
@@ -236,7 +239,10 @@ func (e *streamEnd) pump(now clock.Instant) {
 		e.isWriteClosed = true
 		e.stream.CloseWrite(now)
 	}
-	if e.stream.HasEnded() && (e.hasReadEOF || e.stream.Err() != nil) {
+	if e.isClosedByClient && e == e.client {
+		e.scheduleClose()
+	}
+	if e.stream.HasEnded() && (e.hasReadEOF || e.isCloseScheduled || e.stream.Err() != nil) {
 		e.endedAt = w.now
 		e.err = e.stream.Err()
 		w.trace("%v ends: error=%v", e, e.err)

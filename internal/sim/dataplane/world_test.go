@@ -28,6 +28,8 @@ var (
 
 // world is one run. Routers 1 and 2 are the edge of one region, 3 and 4 of the other, and the rest are transit routers.
 type world struct {
+	// closesAfterReply makes the client of a stream that is not kept open call Close instead of CloseWrite.
+	closesAfterReply bool
 	// writeCounts, unless it is nil, counts the socket writes by the frame that caused each.
 	writeCounts map[writeCause]int
 	now         clock.Instant
