@@ -32,6 +32,18 @@ Its level also took its recent rate of 4 a second for its capacity, so that 5 wa
 The time of a pass beyond 100 ms earns starts at that rate. The tasks that they cover are no backlog, and the level's capacity is never below it.
 A saturated router has passes of 12 to 36 ms, so nothing changes for it.
 
+## On real processes
+
+One ingress at nice 19 shared its core with 2 to 4 busy loops and with other work, which left it under 1% of it. 80 devices dialed 60 times a second with a timeout of 5 s, for 10 s in each of 7 periods.
+
+| Build | Periods with `OVERLOADED` | Such refusals | Timeouts | Succeeded |
+|---|---|---|---|---|
+| 204620c2 | 5 | 1,022 | 765 | 3,683 |
+| With `MinRate` | 0 | 0 | 662 | 4,811 |
+
+At 10 dials a second, and under stops of 100 to 800 ms, neither build refused any. `bench overload --node ingress --cpu-share 0.1 --rate 150 --factor 8` ran alternately on a busy machine:
+goodput was 0.05, 1.48 and 2.17 times the rate, against 0.03, 1.12 and 0.59 before. The first pair ran at a load average over 200.
+
 ## Limits
 
 A starved router that is offered more than 80 opens a second still sheds the rest. A node that cannot serve 80 a second with all of its processor gets turns of up to 264 tasks, which delay its streams.

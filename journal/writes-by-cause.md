@@ -22,6 +22,8 @@ The 4 cores were shared, at a load average of 70 to 200, so the counts are relia
 | **By the simulator's count,** two runs each | **48.7; 48.9** | **43.8; 43.7** | |
 | CPU of all processes, ms | 10.4; 10.0 | 10.0; 10.0 | |
 
+The column "Now" predates the removal of the delayed close, described below. Without it the count is **46.4 and 46.4**.
+
 **Both aims are missed.** The first two rows alone are 21 writes. The gain in CPU is within the noise here, although that build also has other changes of the same day.
 
 ## Changes
@@ -30,7 +32,7 @@ The 4 cores were shared, at a load average of 70 to 200, so the counts are relia
 
 | Change | Gain, in writes for each connect | Cost |
 |---|---|---|
-| A close with nothing left to deliver travels as background from the ingress on | 2.5 | On busy hops the server reads EOF up to 400 ms later for each. |
+| A close with nothing left to deliver travels as background from the ingress on | 2.5 | On busy hops the server reads EOF up to 400 ms later for each. **Removed.** |
 | A background frame waits only on a hop that alternates among flows over 2.5 times a second | None. It saves about 1.5 timers on devices' hops, and a sole stream's close waits nowhere. | A few writes that a timer would have merged |
 | The host's acknowledgment of a close ends the circuit at the ingress | 0.6 | A flag, and a field in `Welcome` |
 | The acknowledgment of a statement travels as background, and so with the reply | 1.0 | The statement precedes further opens until then. |
@@ -40,9 +42,28 @@ The 4 cores were shared, at a load average of 70 to 200, so the counts are relia
 ## What went wrong on the way
 
 - **The close was first a background frame from the device on.** A process that exits after `Close` would have lost it. It now leaves at once, and the ingress changes its class.
-- **The report of a lost client then overtook that close** on the other route, and the host reset a complete stream. That report now waits for one background delay a hop.
+- **The report of a lost client then overtook that close** on the other route, and the host reset a complete stream. That report now waits for 1 s. A close in the data class needs this too: with v0.4.1 on either side, 1 to 4 of 30 programs that exited right after `Close` left the server without EOF.
 - **The first rule for a busy hop counted frames.** One stream's own data then made every hop busy, and its close took 1.2 s on an otherwise idle network.
 - **An audit of a host that had just died ended the ingress's wait for an answer,** so the next dial was late. Audits no longer wait on idle hops, which exposed it. A background frame now answers no open.
+
+## The delayed close was removed
+
+A client cannot know whether its server acts only at EOF, or holds a lock or a slot until then. On real processes, with 4 other connects a second on the hops, 20 closes each:
+
+| The close travels as | From `Close` to EOF, median and longest | Writes for each connect |
+|---|---|---|
+| Background (commit "Let closes and the acknowledgments of statements share other writes") | 252 and 608 ms | 43.8 |
+| **Data, as in v0.4.1** | 0.4 and 4 ms | 46.4 |
+
+The delay was longest at a moderate load, where a hop counts as busy and the next frame is far off. It had saved no measurable CPU. A server that takes one connection at a time was not slowed, because the next open pushed the close out.
+Nobody waits for the acknowledgment except `Shutdown`, which asks again, so that stays in the background class as far as the ingress.
+
+The same review found two faults of `FlagFinal`:
+
+- **`Shutdown` up to 400 ms after the ingress had ended the circuit opened a new one.** The acknowledgment still waited on the device's hop, and the `CloseChannel` that answered the repeated close overtook it. The ingress now sends it as data.
+- **The ingress ended any circuit on the host's flag,** which a transit router can set. A device of v0.4.1 would not have noticed. The client's own close must now precede it.
+
+`TestSimulationWithClose` runs the random faults with `Close` and `Shutdown`. 600 seeds passed.
 
 ## Not built
 
