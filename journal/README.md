@@ -82,6 +82,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [The burst 12 s after a fire](late-search.md)
 - [The slowest dials at a silent death](dial-tail.md)
 - [Two leads: the fire's doubled tail, and route requests during a fleet's restart](fire-tail-and-fleet-restarts.md)
+- [What the news of a fault costs](cost-of-news.md)
 
 ## Devices and streams
 
@@ -97,6 +98,9 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [The ingress dates each close](dated-closes.md)
 - [What a host knows about UDP servers and ports](udp-evidence.md)
 - [One C library for other languages](other-languages.md)
+- [Dialing one device by its identity](addressable-services.md)
+- [Streams that outlast sleep, and devices that stay quiet](sleep-and-battery.md)
+- [Renew a session across logins](session-renewal.md)
 
 ## Overload
 
@@ -114,6 +118,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Admission by credit and share](admission-by-credit-and-share.md)
 - [Choosing a listener by measured delay](slow-listeners.md)
 - [Leaving slow routers, links and controllers](slow-paths.md)
+- [A router that other programs starve](starved-router.md)
 
 ## Transport
 
@@ -139,6 +144,13 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [The size of the connect path](connect-path-size.md)
 - [The control side of the connect path](control-plane-size.md)
 - [The size of the transport](transport-size.md)
+- [Socket writes by cause](writes-by-cause.md)
+- [A busy host uses all of its cores](host-lock.md)
+- [A relay without goroutines](event-driven-relay.md)
+- [Sustained connects to a server on another machine](time-wait.md)
+- [The routers' plan, updated incrementally](incremental-plan.md)
+- [Choosing routers and uplinks by proximity](near-things-first.md)
+- [Exporting and applying 3 million identities](large-manifests.md)
 
 ## Tunnel, command line and console
 
@@ -165,6 +177,9 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Circuits that span a period, and the map's round trips](circuits-that-span-a-period.md)
 - [A forwarded query is taken behind the firewall](queries-behind-the-firewall.md)
 - [The resolver process keeps a stopped tunnel's filters](stopped-tunnel.md)
+- [Routers enroll as a fleet](router-keys.md)
+- [Replicas in Kubernetes keep their own keys](kubernetes-replicas.md)
+- [A tunnel whose device belongs to its parent](tun-socket.md)
 
 ## Simulation and testing
 
@@ -199,5 +214,6 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Releases](releases.md)
 - [What fixing the known bugs by rule costs in the fire](cost-of-rules.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [What the work on speed gained, on a quiet machine](speed-measurements.md)
 - [The return of a region at full size](return-of-a-region.md)
 - [Checking the promises after the feed](promise-check-feed.md)

@@ -68,3 +68,31 @@ Fixed before the run: the same scenario and placement at scale 1, seed 112, once
 
 In the second run every failed connect was on an access machine that had run out of processors for a few seconds. An ingress with few dials now sheds none, which only the deterministic simulation has shown.
 Does any connect still fail on such a machine, and what uses its processors in the 10 s after the fire? The same placement, seed 113, once, with profiles of those 10 s.
+
+## The second and third runs
+
+Both were valid. They ran on 565 and 566 cores, for 72 core-hours each.
+
+| | First (e1a17183) | Second (a1fd19fe) | Third (d58f16f2) | Limit |
+|---|---|---|---|---|
+| Generator's lag, p99 | 10.6 ms, void | 6.0 ms | 3.7 ms | |
+| Failed checks | P5, F2, F3 | P5 | P5 | |
+| Stalls of intact streams | 13,176 | 1,334 | 68 | 0 |
+| Failed connects: after the fire; after the return | 0; 3,744 | 896; 1,004 | 8; 0 | 0 |
+| Warm connect after the fire: half; 1%; 0.1% | 38; 462; 1,384 ms | 38; 619; 5,834 ms | 37; 258; 740 ms | 30; 30; 70 ms |
+| Cold | 115; 841; 2,278 ms | 86; 984; 5,247 ms | 82; 458; 1,107 ms | 60; 60; 100 ms |
+| Warm with one controller | 36; 185; 497 ms | 36; 107; 226 ms | 36; 77; 156 ms | 30; 30; 70 ms |
+| Warm after the return | 38 ms; 5.7 s; failed | 19; 868 ms; failed | 13; 249; 883 ms | 3; 30; 70 ms |
+| The fire's last slow connect, by machine: half; 90%; last | 3.9; 4.2; 7.2 s | 3.2; 3.5; 8.5 s | 2.4; 3.0; 3.3 s | 0.25 s |
+| Takeover: half; 90%; last | 4.5; 5.7; 8.1 s | 2.9; 3.6; 8.3 s | 2.9; 3.6; 4.0 s | 2.9 s |
+| Pause in a stream, p99: silent transit; killed egress | | 1,217; 809 ms | 1,568; 906 ms | about 250 ms |
+| Socket writes for a connect after the fire | 56 | 50 | 47 | 21 of the application |
+| Cores in that minute, without steal | 140 | 134 | 127 | |
+
+**In the second run the last were last because their machine was full.** Each failure was on one of a few access machines, which went from half busy to 90% for 2 to 9 s after a fault, with little steal.
+Their routers, with about four dials a second each, took the lateness for their own overload, and refused. [A starved router now refuses nothing](starved-router.md) below 80 opens a second.
+
+**The third run does not prove that fix by itself.** It also has other changes, a simulator that no longer polls each idle stream, which took 6% of the devices' CPU, and other machines. Its fullest machine after the fire was a transit router's.
+Its 8 failures were in the west, between 60 and 63 s, after the hosting routers were killed and while a transit machine there lost a third of its time to the hypervisor. That link is by timing alone.
+
+The takeover and the window with one controller are within about twice their limits. The slowest 0.1% after the fire and the return are still 10 times above theirs, and the pauses in streams 4 to 6 times.

@@ -1,0 +1,46 @@
+# What the work on speed gained, on a quiet machine
+
+The authors measured at load averages of 100 to 300, where one run showed the relay at 1.27 times wireguard-go against 2.1 before. These runs replace their timings.
+Commits 204620c2 (old) and d58f16f2 (new) ran alternately, three times each, on a 32-core AMD EPYC virtual machine. Each figure is of all changes together.
+
+`peers overlays --systems 'holdfast proxy|nebula, relayed|wireguard-go, relayed' --runs 1 --holdfast FILE` ran on four of the first eight processors. Beside it, on the others, an open-loop generator
+offered one `host` rising rates for 5 s each. Then `holdfast-sim bench overload --node ROLE --rate 16000 --factor 0 --duration 5s` had the machine alone.
+
+| | Old | New | Target |
+|---|---|---|---|
+| `host`, one core, most served a second | 5,144; 5,858; 5,863 | 5,883; 5,911; 6,334 | 7,000 |
+| Its p50 at 5,000 a second, ms | 58; 59; 9 | 15; 7; 6 | |
+| `host`, four cores, most served | 6,759; 6,169; 6,876 | 12,111; 12,609; 12,896 | 20,000 |
+| Served of 16,000 offered | 6,117; 5,734; 4,691 | 7,789; 12,210; 9,974 | |
+| Of those, later than 1 s, in 5 s | 1,440; 0; 0 | 7,063; 4,560; 11,191 | |
+| Transit, µs a connect | 40.5; 40.6; 39.5 | 26.3; 27.7; 27.8 | 25 |
+| Median connect in those runs, ms | 5.3; 5.3; 5.1 | 7.0; 7.7; 6.2 | |
+| Egress, µs | 46.4; 45.0; 44.6 | 36.9; 36.7; 35.3 | 28 |
+| Ingress, µs | 59.1; 60.3; 54.0 | 57.6; 57.5; 57.9 | 40 |
+| Download over wireguard-go's | 0.87; 0.80; 0.90 | 1.16; 1.15; 1.14 | 2.7 |
+| First echo over Nebula's | 2.31; 2.09; 2.19 | 1.62; 1.58; 1.41 | 1 |
+| Memory for 10,000 connections, MiB | 728; 742; 730 | 331; 337; 335 | 320 |
+| UDP echoes over Nebula's, one flow | 0.47; 0.59; 0.44 | 1.00; 0.97; 0.99 | 1 |
+| Across 10,000 flows | 0.39; 0.46; 0.42 | 0.86; 0.67; 0.74 | 0.8 |
+
+Every target is missed, four of them narrowly. The gains on one core and at the ingress are within the old range.
+
+**The download's target assumed another ratio at the start.** wireguard-go relayed reached 2,000 to 2,650 Mbit/s here, and 1,080 in the earlier comparison, where Holdfast's 1,909 gave 1.8. Holdfast's own rate rose by a quarter. Why wireguard-go doubled was not traced.
+
+**A new weakness.** Just above its capacity, the four-core host serves less than at 24,000, and many replies take over 1 s. In one of those runs the refusals named the path, not the host, so the generator's routers may have been the limit. It was not traced.
+
+## Lossy lines and idle devices
+
+Commit b0d8b9d3 against 204620c2, seeds 41 to 43 and 141 to 143, with `bench link --rate 20 --round-trip 70ms`. Echoes beside a download ran for 50 s in the layouts `site` and `device`, and sparse ones for 60 s.
+
+| | Old | New | Target |
+|---|---|---|---|
+| Echo beside a download, 1% loss, p50 | 224 to 258 | 76 to 78 | 90 |
+| p99 | 422 to 694 | 186 to 206 | 250 |
+| Download over direct TCP's | 96 to 99% | 96 to 98% | 90% |
+| Sparse, 1% loss, p99 | 144; 251; 252; 251; 252; 251 | 77; 171; 170; 171; 167; 171 | 200 |
+| Sparse, 5% loss, p99 | 446; 326; 371; 528; 400; 528 | 180; 280; 172; 287; 276; 346 | 300 |
+| Idle `tunnel`, one router, packets a minute | 22; 24; 22 | 2; 8; 2 | 12 |
+| With an addressable service | | 7.3; 7.3; 5.3 | 20 |
+
+A p99 of 200 echoes is their second or third slowest, so it is coarse. The idle runs lasted 90 s, which is shorter than a token's lifetime, so they omit the login. A run of 9 minutes with a standby, on a busy machine, gave 11.4.
