@@ -87,7 +87,7 @@ Both were valid. They ran on 565 and 566 cores, for 72 core-hours each.
 | Takeover: half; 90%; last | 4.5; 5.7; 8.1 s | 2.9; 3.6; 8.3 s | 2.9; 3.6; 4.0 s | 2.9 s |
 | Pause in a stream, p99: silent transit; killed egress | | 1,217; 809 ms | 1,568; 906 ms | about 250 ms |
 | Socket writes for a connect after the fire | 56 | 50 | 47 | 21 of the application |
-| Cores in that minute, without steal | 140 | 134 | 127 | |
+| Cores in that minute, without steal | 139 | 134 | 127 | |
 
 **In the second run the last were last because their machine was full.** Each failure was on one of a few access machines, which went from half busy to 90% for 2 to 9 s after a fault, with little steal.
 Their routers, with about four dials a second each, took the lateness for their own overload, and refused. [A starved router now refuses nothing](starved-router.md) below 80 opens a second.
