@@ -41,7 +41,7 @@ Everything that had relied on an announcement had to be found. Each of these mad
 
 The last two appeared only with real ssh, because that test killed the host right after a move. The simulation now sweeps that delay.
 
-A host that vanishes silently is not failed within a second. Nothing tells it from one behind a retransmission timeout, and a slow sole host must get its dials late.
+A host that vanishes silently is not failed within a second. Nothing tells it from one behind a retransmission timeout, and a slow sole host must get its dials late. See [Independent test](#independent-test).
 
 ## Cost at a controller
 
@@ -81,3 +81,42 @@ The return of the data center saturates those four cores. The slowest connect th
 
 One of 1,200 seeds sent early data on a ticket whose listener had been replaced, and ended in `OUTCOME_UNKNOWN` long after the last fault. With no announcements that is the normal state of a cached ticket.
 A dial to a named host therefore never carries exclusive data, and `DialHost` takes none. That costs one round trip.
+
+## Independent test
+
+### The return did start a storm
+
+The profile had missed it, because a probe costs only sockets and TLS. Counting frames by type showed it. An egress times a probe from when it was due, so a late router finds all of its hosts slow,
+and probes each every 50 to 250 ms. That suits 1,200 hosts among which dials choose. With 900 scanners at 37 routers the probes kept the routers late.
+Also, a router learned that a host is idle only from a ping that followed the bind. After each move a host got 75 probes in a minute, and now gets 2.
+
+An 85 s version of `roaming-fire.yaml` at scale 0.01, on four cores of a busy machine, with two runs each:
+
+| | Before | After |
+|---|---|---|
+| Probes of egresses a second, in the 5 s before the return | 3,190 (already late) and 599 | 435 and 413 |
+| The same, 15 s after it | 2,022 and 2,988 | 502 and 519 |
+| Slowest connect after the return | Over 9 s in both, and 7 and 18 failed | 4.7 s and 1.4 s, and none failed |
+
+The machine's load differed between runs, so only the counts are firm. Without addressable hosts the slowest connect took 148 ms in one run. The 3,700 `Reachability` notices a second at the return occur there too.
+
+One dial to a host that had exited made its ingress ask for the ticket 33 times in the next minute, because the device stayed a watcher. Only a waiting stream repeats the request now.
+
+### A host that vanishes silently
+
+| Option | Why not |
+|---|---|
+| Fail after 1 s, or after a few measured round trips | No earlier round trip predicts a radio's wake-up, repeated loss or a full queue. |
+| Close the connection after the grace of a keepalive | An idle host that misses the close stays offline until its next ping, up to 55 s later. |
+| **Report the listeners offline after that grace, until the host's next frame** | Chosen. TCP's retransmission of the probe finds the host's return. |
+
+The first dial fails with `NO_TERMINATOR` after 6.7 to 7.8 s in the simulation, and later ones within a second. Before, every dial for up to 62 s ran into its own timeout. A host that is silent for 6 s still gets its dial.
+With a paused process it took 6.8 s and then 0.55 s, and the host answered 26 ms after it resumed.
+
+Withdrawing the listeners was not enough. The ingress had to be told, as of an exit. And the caller had changed its ingress meanwhile, since nothing came through it, so the dial ignored the notice from the former one.
+
+### Names that differ only in case
+
+`Handheld-2.status.holdfast.internal` reached `handheld-2`. ssh and browsers fold the name themselves, so the client cannot know which was meant.
+Refusing such identities would change a released rule. Refusing every dial to either would let whoever can enroll a device cut off another.
+The listener's statement now names such an identity, and only a dial from a DNS name fails. That needs no new index and no change in routers, and is as stale as the statement.
