@@ -99,6 +99,8 @@ An 85 s version of `roaming-fire.yaml` at scale 0.01, on four cores of a busy ma
 | Slowest connect after the return | Over 9 s in both, and 7 and 18 failed | 4.7 s and 1.4 s, and none failed |
 
 The machine's load differed between runs, so only the counts are firm. Without addressable hosts the slowest connect took 148 ms in one run. The 3,700 `Reachability` notices a second at the return occur there too.
+The whole scenario still saturates four shared cores at the return: its slowest connect took 3.1 s before and 5.7 s after, in one void run each, and none failed.
+In the first 7 s of the short version, the largest excess over the fire without addressable hosts is now `Welcome` (9,400 against 2,800), segments and pings. Its cause is not known.
 
 One dial to a host that had exited made its ingress ask for the ticket 33 times in the next minute, because the device stayed a watcher. Only a waiting stream repeats the request now.
 
