@@ -90,3 +90,50 @@ The exception is seed 1092, in which the only running controller's API answered 
 and that controller answered the routers' logins within a second throughout. That points to the starved writer, and does not prove it. A 61st run repeated that seed and commit on a quiet machine, and passed.
 
 In 1007, 1019 and others, the streams of a device that was free to choose among sites stalled for up to 3.5 s when a site was cut off. The check fails at 4 s.
+
+## After renewed sessions, suspended streams and addressable services
+
+The check was repeated after the changes to session renewal, the relay, shared writes, lost egresses, idle devices and addressable services, by someone who wrote none of them.
+Seeds from 2102 add to the load and the faults:
+
+- Two hosts bind one addressable service, which the SDK's clients dial by name. A third addressable host loses and regains its right to bind.
+- All services but one have a `resume_timeout_ms` of 60 s, and three clients at a time are paused for 8 s or more.
+- A named dial must reach only that host, and a host must see its caller's name. One planted error of each kind was found.
+
+| Commit | Seeds |
+|---|---|
+| 65569369 | 2001 to 2004, 2102, 2103, 2202, 2203 |
+| fc0bdc14 | 2104 to 2106, 2204 |
+| 4a59bdff | 2001, 2107, 2108, 2208, 2209 |
+
+17 runs of 150 to 200 s injected about 200 faults. **No run lost an acknowledged write, gave a wrong read or list, altered or repeated data, reached a wrong host, or let a revoked identity past a bound.**
+They checked about 40,000 acknowledged writes, 26,000 reads, 13,000 lists, 205,000 accepted streams, of which 35,000 were named, and 11,000 dials after a known denial.
+Not covered: renewals by a check of their own, the revocation of a paused client, the bulk connection by a check of its own, and the list above.
+
+| Seed | Report | Cause |
+|---|---|---|
+| 2102 | 730 circuits had no end event | The checker compared `SERVICE@HOST` with the log's service |
+| 2103 | A losing copy of an idempotent request read an EOF | The TCP server's writer had consumed the reset |
+| 2202 | A message stalled with every router running | Both routers of its site had lost their disks with no controller. The stream resumed after the controllers' return, 69 s later, with every byte |
+| 2103 | A stream to a cut-off site stalled for 8 s | Its client also dialed the other partition, and changed its ingress about once a second. Seed 1087 shows the same changes on 0e6f6f58 |
+| 2102 | A connection through `proxy` was reset after 16 s | Not proved. It began 0.2 s before one of its two hosts was cut off, on a starved machine |
+
+Only four runs passed every check: 2106, 2107, 2108 and the repeat of 2001. The others shared their cores with other clusters, and missed time limits, mostly with a wait for a processor of 2 to 6 s a sample:
+a healthy cluster refused writes, a stream stalled for seconds, or a controller took 4.3 s to start. Those misses were not repeated one by one. The first run of 2001 also missed F4 for 26 s beside a slowed voter.
+Its repeat made no check of F4, so that miss is not explained. The 761 checks of F4 in three other runs passed.
+
+### The narrowed checks
+
+Each was undone in turn on seven records: 2004, 2102, 2202 and four of the first series.
+
+| Narrowing | Findings that it hid | Verdict |
+|---|---|---|
+| The 10 s bound of a revocation needs an informed router on both the first and the last route | 0 | Justified for a stream that moved, because the record has no time of the move. Requiring it of either route also found nothing |
+| An open that arrives after the next grant has begun is skipped | 0 | Justified: it may be permitted |
+| Stalls and resets are excused after a grant in an unhealthy cluster | 2, the known issue of seed 1034 | Too broad: the excuse outlasted the repair. It now ends once the cluster has been healthy for 6 s |
+| With short limits, they are excused after a fault of the data plane | 22 in seed 2004, whose ingresses were killed after the sessions' expiry | Too broad: any fault since the dial counted. Now only those since the cluster was last healthy count |
+| Disjoint routes are not required in the first 20 s | 2, at 2 s | Justified: every fault gets the same 20 s |
+| A missing end event waits out starvation | 0 | Justified: it still needs a crash and a `dropped` event |
+| A host's 50 s count from its accept, and end with its router's exit | 0 | Justified: it cannot time a stream that it does not have |
+
+The two tightened checks found nothing new in the seeds from 2102.
