@@ -96,3 +96,7 @@ Their routers, with about four dials a second each, took the lateness for their 
 Its 8 failures were in the west, between 60 and 63 s, after the hosting routers were killed and while a transit machine there lost a third of its time to the hypervisor. That link is by timing alone.
 
 The takeover and the window with one controller are within about twice their limits. The slowest 0.1% after the fire and the return are still 10 times above theirs, and the pauses in streams 4 to 6 times.
+
+## Question for the fourth run
+
+[The largest causes of the surge](surge-after-a-fault.md) are removed, and two rules of admission have changed, all without a run at this size. Do intact streams still stall? The same placement, seed 114, once.
