@@ -83,6 +83,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [The slowest dials at a silent death](dial-tail.md)
 - [Two leads: the fire's doubled tail, and route requests during a fleet's restart](fire-tail-and-fleet-restarts.md)
 - [What the news of a fault costs](cost-of-news.md)
+- [The surge of CPU after a fault](surge-after-a-fault.md)
 
 ## Devices and streams
 

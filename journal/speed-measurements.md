@@ -44,3 +44,23 @@ Commit b0d8b9d3 against 204620c2, seeds 41 to 43 and 141 to 143, with `bench lin
 | With an addressable service | | 7.3; 7.3; 5.3 | 20 |
 
 A p99 of 200 echoes is their second or third slowest, so it is coarse. The idle runs lasted 90 s, which is shorter than a token's lifetime, so they omit the login. A run of 9 minutes with a standby, on a busy machine, gave 11.4.
+
+## An overloaded ingress
+
+`bench overload --node ingress --cpu-share 0.15 --duration 8s` ran with c46dad87 and v0.4.1, beside a herd on other cores, under a timeout of 110 s. v0.4.1 had capacities of 737, 982 and 831, and a goodput of 130 to 224% at ten times those.
+The timeout ended two of the three new runs. The third had a capacity of 933, and **a goodput of 9%** at ten times that. The herd's generator lagged by 20 to 41 ms in every run, so those are void. Its routers' own devices had a p99 of 371 and 403 ms, against 210 and 262.
+
+The guess was that one of four new rules of the scheduler had caused the collapse. So f71a63fb ran with each of them removed, five at once, with `--rate 800 --factor 10`, alternately with five copies of 204620c2.
+
+| Goodput a second | First round | Second | Third |
+|---|---|---|---|
+| Time that the sandbox waited for processors: old; new | 99; 64 s | 180; 32 s | 5; 3 s |
+| 204620c2, five copies | 10 to 268 | 249 to 939 | 592 to 808 |
+| f71a63fb | 1,062 | 598 | 1,038 |
+| Without the limit on refusals in a turn | 997 | 1,196 | 907 |
+| Without the bound by measured capacity | 515 | 599 | 49 |
+| Without the least rate | 931 | 1,159 | 821 |
+| Without the slower fall of a level | 949 | 1,155 | 671 |
+
+Only the third round is a fair comparison. The guess was wrong as far as these runs go: no removal helps reliably, the bound by capacity is needed, and the old commit collapses too when it loses processors.
+So the collapse is older, and its cause is open. The unchanged new commit recovered after over 10 s, 1.5 s and 1 s.

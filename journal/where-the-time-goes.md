@@ -7,7 +7,7 @@ At a tenth of the size, no connect fails beside slow machines any more. Only man
 Fixed before the run: `scenarios/data-center-fire.yaml` at scale 1, seed 111, once, with `--profile` and real delays of 30, 40 and 70 ms between the regions. No machine is replaced for its steal time, because that is among the things to measure.
 The run was of e1a17183, with 120 shards on 120 virtual machines and 561 cores. Their processors differ by up to a factor of 2, and their traffic passes a tunnel that uses their own cores. The figures are those of its `time.txt` and profiles.
 
-**The run is void,** because the generator's p99 lag was 10.6 ms against a limit of 10, **and it failed P5, F2 and F3.** None of 2.2 million connects in the windows before the region's return failed. After the return, 3,744 did.
+**The run is void,** because the generator's p99 lag was 10.6 ms against a limit of 10, **and it failed P5, F2 and F3.**  of 2.2 million connects in the windows before the region's return failed. After the return, 3,744 did.
 
 ## The table
 
@@ -100,3 +100,24 @@ The takeover and the window with one controller are within about twice their lim
 ## Question for the fourth run
 
 [The largest causes of the surge](surge-after-a-fault.md) are removed, and two rules of admission have changed, all without a run at this size. Do intact streams still stall? The same placement, seed 114, once.
+
+## The fourth run
+
+Commit e7724197 on 561 cores, valid with a lag of 2.8 ms. **No connect failed. Of the checks only P5 did,** with 28 stalls. The five that the report lists began 2.6 s after the first transit router's death, and all at one ingress.
+
+| | Third | Fourth | Limit |
+|---|---|---|---|
+| Warm connect after the fire: half; 1%; 0.1% | 37; 258; 740 ms | 36; 225; 624 ms | 30; 30; 70 ms |
+| Cold | 82; 458; 1,107 ms | 98; 953; 1,349 ms | 60; 60; 100 ms |
+| Warm after the return | 13; 249; 883 ms | 12; 151; 820 ms | 3; 30; 70 ms |
+| Cold after the return | 40; 577; 1,668 ms | 51; 2,108; 3,116 ms | 6; 33; 73 ms |
+| The fire's last slow connect, by machine: half; 90%; last | 2.4; 3.0; 3.3 s | 3.7; 3.8; 5.1 s | 0.25 s |
+| Takeover: half; 90%; last | 2.9; 3.6; 4.0 s | 4.1; 5.3; 5.5 s | 2.9 s |
+| Pause in a stream, p99: silent transit; killed egress | 1,568; 906 ms | 791; 408 ms | about 250 ms |
+| Cores of access routers: before; after the fire; after the return | 32; 42; 47 | 32; 36; 38 | |
+| Cores of controllers, likewise | 5.8; 4.4; 10.8 | 6.9; 4.9; 15.1 | |
+| Socket writes for a connect after the fire | 47 | 48 | 21 of the application |
+
+The surge of the access routers fell by over half. Everything that waits for a controller got slower: cold connects, the takeover and the fire's last slow connect. The controllers took a fifth more CPU even before the fire,
+and the fullest machine after the return was a controller's, with 28% steal. So slower machines are the likelier cause, but one run cannot exclude the product.
+The fire's last slow connect was on an access machine that was 84% busy, and so was the last one after the transit router's death.
