@@ -54,7 +54,7 @@ The guess was that one of four new rules of the scheduler had caused the collaps
 
 | Goodput a second | First round | Second | Third |
 |---|---|---|---|
-| Time that the sandbox waited for processors: old; new | 99; 64 s | 180; 32 s | 5; 3 s |
+| Time that the virtual machine waited for processors: old; new | 99; 64 s | 180; 32 s | 5; 3 s |
 | 204620c2, five copies | 10 to 268 | 249 to 939 | 592 to 808 |
 | f71a63fb | 1,062 | 598 | 1,038 |
 | Without the limit on refusals in a turn | 997 | 1,196 | 907 |
