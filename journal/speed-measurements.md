@@ -64,3 +64,8 @@ The guess was that one of four new rules of the scheduler had caused the collaps
 
 Only the third round is a fair comparison. The guess was wrong as far as these runs go: no removal helps reliably, the bound by capacity is needed, and the old commit collapses too when it loses processors.
 So the collapse is older, and its cause is open. The unchanged new commit recovered after over 10 s, 1.5 s and 1 s.
+
+## The largest controller
+
+`bench largest --cpus 16 --duration 60s` ran once at its full size, with f71a63fb, the generator on the other 16 processors. The controller answered 74,988 circuits and 14,085 logins a second, in 8.7 GiB and with 175 µs for each operation,
+which is 13 of its 16 cores. The p99 was 1,287 ms against a target of 50, and 3,045 requests failed. The generator lagged by 208 ms, so the run does not measure the tail. It was not profiled. The next needs a generator on another machine.
