@@ -6,7 +6,7 @@ PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
 BIN := $(CURDIR)/bin
 
-.PHONY: build lib packages cross demo test test-all test-wine test-android test-kubernetes test-bindings lint lint-bindings generate
+.PHONY: build lib packages cross demo test test-all test-wine test-android test-kubernetes test-browser test-bindings lint lint-bindings generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -65,6 +65,14 @@ test-android:
 # Installs the Helm chart. KUBERNETES_BIN is a directory with etcd, kube-apiserver, kubectl and helm.
 test-kubernetes:
 	go test -count 1 -run '^TestHelmChart' ./test/e2e -kubernetes "$(or $(KUBERNETES_BIN),$(error set KUBERNETES_BIN))"
+
+# Drives the console in Chromium. It needs root, Node.js 20, and the Debian packages chromium, iproute2 and nftables.
+test-browser: build test/browser/node_modules
+	for file in test/browser/*.test.mjs; do unshare --net node --test-reporter=spec $$file || exit; done
+
+test/browser/node_modules: test/browser/package.json
+	npm install --prefix test/browser --no-package-lock --no-audit --no-fund --ignore-scripts
+	touch $@
 
 # Installs the packages outside the checkout, and runs them against real clusters.
 test-bindings: build packages

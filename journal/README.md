@@ -7,6 +7,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 
 - [The write path](write-path.md)
 - [Write throughput](write-throughput.md)
+- [A slow leader refused writes](slow-leader.md)
 - [Log storage](log-storage.md)
 - [Wrong answers about the log](log-answers.md)
 - [A rolled-back disk forked the log](log-fork.md)
@@ -42,6 +43,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Blocks have IDs](block-ids.md)
 - [A direct link needs a committed key](direct-link-keys.md)
 - [An attribute statement says when it was current](dated-attribute-statements.md)
+- [A lost attribute, and a stream that outlasts its token](attributes-after-an-outage.md)
 - [Staff names, and the order of ID tokens](staff-names-and-token-order.md)
 - [Routers decide from the replica](routers-decide.md)
 - [What deciding at routers costs an ingress](cost-of-deciding-at-routers.md)
@@ -84,6 +86,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Two leads: the fire's doubled tail, and route requests during a fleet's restart](fire-tail-and-fleet-restarts.md)
 - [What the news of a fault costs](cost-of-news.md)
 - [The surge of CPU after a fault](surge-after-a-fault.md)
+- [Stalls of streams on a late machine](stalls-of-streams.md)
 
 ## Devices and streams
 
@@ -164,6 +167,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Running the package, the units and the alerts](packaging.md)
 - [The console](console.md)
 - [A console that answers "why can't this scanner connect?"](console-pages.md)
+- [Changing the configuration in the console](console-editor.md)
+- [Load and losses in the console](console-load-and-loss.md)
 - [Verdicts, loss predictions and complete lists](operator-verdicts.md)
 - [Presence, and an explanation that uses it](presence.md)
 - [The access log](access-log.md)
@@ -215,6 +220,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Releases](releases.md)
 - [What fixing the known bugs by rule costs in the fire](cost-of-rules.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The proofs at full size](proofs-at-full-size.md)
 - [What the work on speed gained, on a quiet machine](speed-measurements.md)
 - [The return of a region at full size](return-of-a-region.md)
 - [Checking the promises after the feed](promise-check-feed.md)

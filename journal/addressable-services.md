@@ -120,5 +120,16 @@ Withdrawing the listeners was not enough. The ingress had to be told, as of an e
 ### Names that differ only in case
 
 `Handheld-2.status.holdfast.internal` reached `handheld-2`. ssh and browsers fold the name themselves, so the client cannot know which was meant.
-Refusing such identities would change a released rule. Refusing every dial to either would let whoever can enroll a device cut off another.
-The listener's statement now names such an identity, and only a dial from a DNS name fails. That needs no new index and no change in routers, and is as stale as the statement.
+
+| Option | Why not |
+|---|---|
+| Refuse to create such identities | It changes a released rule, and the log cannot apply IDNA, whose tables change. |
+| Refuse every dial to either | Whoever can enroll a device could cut off another. |
+| The listener's statement names the other identity, and a dial from a DNS name fails | Tried. It was up to 20 minutes stale, and no index finds the names that IDNA makes equal. |
+| Refuse the bind of `Handheld-2` only while `handheld-2` exists | A new identity would take over from a host that had worked. |
+| **Only a name that folding leaves unchanged can be a host** | Chosen. It depends on no other identity, so nothing is stale. The price is that a fleet with upper-case names must enroll again. |
+
+The dot had the same fault: the longest service that the caller may dial won, so `a.east.ssh` meant different hosts to different callers.
+A client sees only its own services, so the store keeps the subdomain of an addressable service free.
+The log cannot call IDNA, but an addressable name is ASCII, so only the 1,470 characters that map to ASCII or to nothing matter. The store has a fixed list of them, which a test compares with the library.
+Refusing every non-ASCII name beside an addressable service needed no list, and would have refused `büro`.

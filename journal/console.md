@@ -12,7 +12,7 @@ Identities are Ed25519 client certificates, which browsers cannot present. Only 
 | A session token as a cookie on the controller's address | Logins stop at minute 10, when the console matters most. The operator must also trust the cluster's CA in the browser. |
 | A loopback proxy with the admin's identity | No new credential at the controller, works at any lease age, and merges all controllers. |
 
-The proxy forwards nothing as it is: it serves its own copy of the page and a few read-only routes, so a stolen cookie cannot write.
+The proxy forwards nothing as it is: it serves its own copy of the page and a few routes, so a stolen cookie can do only [what the page can](console-editor.md#what-a-session-may-do).
 Cookies ignore ports, and `holdfast proxy` puts remote services on other ports of the same address. A cookie with `Path=/` would reach
 those services, so its path is random.
 

@@ -12,9 +12,18 @@
 | Pages from a snapshot that the controller pins | Needs an expiry, which a pager would exceed. |
 | A stream from one snapshot | Chosen. `List` is still called first, with a limit of 10,000, so small clusters keep its failover, and v0.4.1 still answers. |
 
-A failed export used to print nothing. Now it may have printed half, which `apply --prune` would turn into deletions. So it ends with an invalid document.
-At first that was appended after an error, which a killed process (SIGKILL, or SIGHUP from a lost terminal) never does. Identities precede services and policies, so pruning with that file deleted all of those.
-Now every write but the last ends inside a document, after `kind:`.
+A failed export used to print nothing. Now it may have printed half, which `apply --prune` would turn into deletions. Identities precede services and policies, so it would delete all of those.
+
+| Option | Verdict |
+|---|---|
+| Append an invalid document after an error | Tried. A killed process appends nothing. |
+| End every write but the last inside a document | Tried. A full disk or a pipe cuts a write anywhere. |
+| A count or a checksum | Every edit by hand would break it. |
+| Documents of a new kind at both ends | v0.4.1 would refuse the file. |
+| **A first comment line that requires a last one** | Chosen. A tool that drops comments drops both. JSON has its brackets. |
+
+The shortest prefixes needed their own rules, because a directory may hold files with no object: a part of the first marker is refused, and with `--prune` so is an empty file.
+Only the final newline may be missing, since editors remove it and the content is then whole.
 
 | 3 million identities, four shared cores | Before | Streamed |
 |---|---|---|
@@ -33,6 +42,8 @@ And an `--expected-index` beyond the cluster's was lowered, where the whole tran
 
 Without the condition, a concurrent write to one dropped and one sent identity would be half overwritten. With it, any other write during the comparison, which takes some seconds, fails the attempt.
 So a cluster that enrolls devices every second needs a pause. A condition on a digest of the dropped identities would avoid that, but the log would have to hash millions of them while it applies.
+A repeat under the same request ID finds other differences, so the controller took it for another write. The request now carries a hash of the whole manifest.
+Asking `ResolveRequest` first would have aborted a first attempt, and could not tell a repeat from a reused ID.
 Nearly all of the 50 s and the memory is the YAML parser, on one core.
 
 ## Why a controller grows in a soak

@@ -1,6 +1,6 @@
 # Listeners follow the feed's rule
 
-[Routing](../docs/internals/routing.md#records-of-listeners) has the rules. This entry has the choices.
+[Routing](../docs/internals/listeners.md#records-of-listeners) has the rules. This entry has the choices.
 
 ## Problem
 

@@ -116,11 +116,11 @@ Not covered: renewals by a check of their own, the revocation of a paused client
 | 2103 | A losing copy of an idempotent request read an EOF | The TCP server's writer had consumed the reset |
 | 2202 | A message stalled with every router running | Both routers of its site had lost their disks with no controller. The stream resumed after the controllers' return, 69 s later, with every byte |
 | 2103 | A stream to a cut-off site stalled for 8 s | Its client also dialed the other partition, and changed its ingress about once a second. Seed 1087 shows the same changes on 0e6f6f58 |
-| 2102 | A connection through `proxy` was reset after 16 s | Not proved. It began 0.2 s before one of its two hosts was cut off, on a starved machine |
+| 2102 | A connection through `proxy` was reset after 16 s | It began 0.2 s before one of its two hosts was cut off. A later run repeated that with the SDK, whose error gave the cause: the host had confirmed the dial, and was then offline for over 15 s. The record named no host, because the first bytes never arrived |
 
 Only four runs passed every check: 2106, 2107, 2108 and the repeat of 2001. The others shared their cores with other clusters, and missed time limits, mostly with a wait for a processor of 2 to 6 s a sample:
 a healthy cluster refused writes, a stream stalled for seconds, or a controller took 4.3 s to start. Those misses were not repeated one by one. The first run of 2001 also missed F4 for 26 s beside a slowed voter.
-Its repeat made no check of F4, so that miss is not explained. The 761 checks of F4 in three other runs passed.
+Its repeat made no check of F4, so that miss was [explained only later](slow-leader.md). The 761 checks of F4 in three other runs passed.
 
 ### The narrowed checks
 

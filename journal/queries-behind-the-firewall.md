@@ -35,3 +35,7 @@ And the table of another tunnel could take a probe, because all had one priority
 The conntrack entry is now created as one that has seen a reply (`TestOverlappingQueriesOfOneSocketPassStatefulInputFirewall`).
 
 **Tests.** `TestForwardFirewallJudgesNameServersOfTunnelsClient` got an answer from the denied server before. `TestOnePortAsksSeveralNameServersThroughGateway`.
+
+**A later attempt for the machine's own servers.** Their queries took the same gate as all others, behind a firewall that permits only the device. The client's query to such a server then timed out, and the same query to `198.18.0.2` got that server's answer.
+So the change broke those clients and denied them nothing, and was dropped. No design can do better while that address forwards. A rule that drops it already leaves the servers to the other forward rules:
+`TestForwardFirewallJudgesOwnNameServersOfClientThatMayNotUseTunnelsDNS`.

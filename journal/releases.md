@@ -5,6 +5,9 @@
 | v0.1.0 | dca548b0044d30da00059a5143874fc970e4d3fd | The baseline for later measurements. |
 | v0.2.0 | b580d8f08ffbbb16bf528af490229ad44fb2b598 | |
 | v0.3.0 | c26e195d42a503fc8e9dd830bf226d7a8d37e423 | The version is in `internal/version`, so a plain clone reports it. |
+| v0.4.0 | 6cda8e4 | |
+| v0.4.1 | 81af9fb9 | |
+| v0.5.0 | The commit that adds this row | [Its runs at full size](proofs-at-full-size.md) did not pass. |
 
 ## fb1ca4a against v0.1.0
 

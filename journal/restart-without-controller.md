@@ -1,6 +1,6 @@
 # A restarted listener serves with no controller
 
-[Routing](../docs/internals/routing.md#restarted-listeners) has the rules.
+[Routing](../docs/internals/listeners.md#restarted-listeners) has the rules.
 
 ## Problem
 

@@ -9,6 +9,11 @@ So the request carries such a key as a target of its own, `router_key`, which th
 
 "A key never makes a transit router" has an indirect case: the holder takes the name of a planned transit router, and the admin's next `apply` promotes it and keeps its public key.
 So that put must state the key, as the promotion of a self-enrolled identity to admin must.
+The same trick gained attributes, terminators and policies by name. One rule now covers all four: a router keeps only what its key gave it, until a put states its keys.
+Refusing every put without keys would have broken exports, which omit keys. Checking only the `Router` missed a holder whose key already has the planned attributes.
+
+Identities follow the same rule from store revision 3. Released states already hold policies that name such identities, so only a name that the stored policy lacks is refused.
+`HostSettings` may name one: they permit nothing, and the Helm chart's replicas are drained that way. The price is that `import` cannot add an attribute to a fleet that chose its own names. A key with `--claim-existing` avoids that.
 
 **The address.**
 

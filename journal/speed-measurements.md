@@ -63,7 +63,7 @@ The guess was that one of four new rules of the scheduler had caused the collaps
 | Without the slower fall of a level | 949 | 1,155 | 671 |
 
 Only the third round is a fair comparison. The guess was wrong as far as these runs go: no removal helps reliably, the bound by capacity is needed, and the old commit collapses too when it loses processors.
-So the collapse is older, and its cause is open. The unchanged new commit recovered after over 10 s, 1.5 s and 1 s.
+So the collapse is older, and [starved-router](starved-router.md#the-onset-of-an-ingresss-own-overload) has one cause. The unchanged new commit recovered after over 10 s, 1.5 s and 1 s.
 
 ## The largest controller
 

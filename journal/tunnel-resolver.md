@@ -100,6 +100,7 @@ Each of these showed on real processes, and has a test in `test/e2e`.
 | A firewall that overwrites marks in `mangle` stopped every uncovered name on 8 of 8 routes. v0.4.1 lost 2 of them. | All `nat` chains run in one hook at priority -100, whatever their own priority. So the tunnel's query had lost its mark, and was redirected to the tunnel. | Its sockets also set a traffic class. |
 | A firewall with a conntrack zone stopped DNS on 6 of 8 routes, and v0.4.1 on none. | A query was put in zone 0, and its reply was not. | The replies get zone 0 too. |
 | `--remove` during a restart of the resolver process reported success, and covered names still failed. | The new process read the routes before they were deleted, and restored the rest. | `--remove` holds the process's socket address while it works. |
+| A crash just after `intercepting` gave a covered name its public address, in 1 of 18 runs on a loaded machine. | The tunnel waited only for the acknowledgment of its first state, which has no services at a first start. | It waits for that of every state, unless the previous one is still unacknowledged. |
 | SSH on port 53 got DNS errors. | | A connection is relayed unchanged if the header's record counts cannot fit in its length, or the server sends first. A question count of 1 was rejected as the test: a TLS hello of 512 bytes has it. |
 | Removing the package without systemd left the tunnel in place. | | The script always runs `--remove`. |
 

@@ -56,7 +56,7 @@ The first half is a table that all users of the machine share, in `/dev/shm` for
 | A shared table beside each host's file | Chosen |
 
 It costs a read and a write for each new flow, and for each 10 s of a busy one. Opening it for each claim took 10% of a host with 10,000 flows, so a process reopens it once a second. Any local user can fill or clear it; one can also bind every port.
-Still open: containers that share a network namespace and not `/dev/shm`; Windows hosts under different unprivileged accounts, which warn; and two hosts with different files across a reboot that takes under 2 minutes.
+That left containers that share a network namespace and not `/dev/shm`, which [the last section](#hosts-with-no-common-directory) covers; Windows hosts under different unprivileged accounts, which warn; and two hosts with different files across a reboot that takes under 2 minutes.
 `TestLateReplyReachesNoCallerOfHostWithAnotherFile` fails without the table.
 
 A review found that the table named a file by its path. Containers usually have different files at one path, so sharing `/dev/shm` did not keep them apart.
@@ -66,3 +66,22 @@ That test once timed out. Its helper sent late datagrams to 600 closed ports, on
 Eight parallel processes with 8 runs each timed out 3 times. With servers that skip such a datagram, none of 160 runs did.
 
 **Tests.** `internal/relay/flow_linux_test.go` and `port_file_test.go`. The power loss is modeled by dropping the file's unsynced content, and the late replies are real datagrams.
+
+## Hosts with no common directory
+
+The ports' scope is the network namespace, and the table's was the mount namespace. A full or cleaned `/dev/shm` had the same effect.
+
+| Option | Verdict |
+|---|---|
+| Refuse UDP without a usable table | Not built. It stops a lone host in a read-only container, and a private `/dev/shm` looks usable. |
+| Keep each port bound until its lease ends | Not built. The machine's ephemeral UDP ports would run out at 230 flows a second, for every program. |
+| **A second table in a sealed `memfd`, passed over an abstract socket** | Chosen. It has exactly the ports' scope. Each host keeps the descriptor, and one takes the socket when its holder exits. The file stays, because it outlasts every process. |
+
+A new host can take the socket before an older one does, or time out after 1 s on a paused holder. Each host therefore copies its live records into the table that it receives, and a port that both have leased belongs to neither.
+It costs a second read and write for each claim. `TestLateReplyReachesNoCallerOfHostWithAnotherDirectory` fails without it.
+
+When the last host has exited and the file is not there, nothing knows of the leases. The next host cannot tell that from a first start, so only refusing UDP for 2 minutes after every first start would cover it. That is a limit.
+
+On Windows, a file in `%ProgramData%` lets only its creator write, so a second account took the first one's ports. The creator now adds every account to the access list.
+That follows the creation and can fail, so a host that an existing table denies refuses UDP flows, unless it has the copy in memory.
+Wine maps the list to the file's mode. `TestWindowsExecutable` therefore runs two Wine prefixes under two Linux users. Windows' own inheritance of the list has not been run.

@@ -8,7 +8,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -52,7 +51,6 @@ func (c *Client) dialHost(ctx context.Context, request client.DialRequest) (*Con
 	if request.Host == "" {
 		return nil, fmt.Errorf("dial %.1024q: %w: host is empty", request.Service, ErrInvalidArgument)
 	}
-	request.IsHostFolded = sdkhook.IsHostFolded(ctx)
 	return c.dial(ctx, request)
 }
 

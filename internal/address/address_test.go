@@ -141,10 +141,9 @@ func TestZoneNameSelectsHostOfAddressableService(t *testing.T) {
 	table := NewTable(append(services, Service{Name: "bastion.ssh", Ranges: ranges}))
 	for name, expected := range map[string]Route{
 		"Scanner-1.SSH": {Service: "ssh", Identity: "scanner-1"}, "10-0-0-5.ssh": {Service: "ssh", Identity: "10-0-0-5"},
-		"a.b.ssh": {Service: "ssh", Identity: "a.b"}, "a.east.ssh": {Service: "east.ssh", Identity: "a"}, "büro.ssh": {Service: "ssh", Identity: "büro"},
-		"ssh": {Service: "ssh"}, "bastion.ssh": {Service: "bastion.ssh"}, "a.lab": {}, "a.absent": {},
+		"a.b.ssh": {Service: "ssh", Identity: "a.b"}, "a.east.ssh": {}, "büro.ssh": {Service: "ssh", Identity: "büro"},
+		"ssh": {Service: "ssh"}, "bastion.ssh": {}, "a.lab": {}, "a.absent": {},
 	} {
-		expected.IsIdentityFolded = expected.Identity != ""
 		host, _ := ParseHost(name + "." + Zone)
 		actual, _ := table.Lookup(TCP, Destination{Host: host, Port: 22})
 		if actual.Destination.Port = 0; actual != expected {
@@ -152,6 +151,22 @@ func TestZoneNameSelectsHostOfAddressableService(t *testing.T) {
 		}
 		if route, err := table.Lookup(TCP, Destination{Host: host, Port: 23}); err == nil {
 			t.Errorf("Lookup(%s) = %+v for port 23, expected an error", name, route)
+		}
+	}
+}
+
+func TestHostIdentityIsReachedOnlyByItsOwnZoneName(t *testing.T) {
+	table := NewTable([]Service{{Name: "ssh", IsAddressable: true}})
+	for name, isAccepted := range map[string]bool{
+		"label-3": true, "a.b": true, "a_b": true, "17": true, "büro": true, "倉庫1": true, "strasse": true, "Ann@corp+laptop": true, "ann@corp+laptop": true,
+		"Label-3": false, "bÜro": false, "bu\u0308ro": false, "xn--bro-hoa": false, "straße": false, "ｌabel-3": false, "a。b": false, "ann＠corp＋laptop": false, "xn--0": false,
+	} {
+		if err := CheckHostIdentity(name); (err == nil) != isAccepted {
+			t.Errorf("CheckHostIdentity(%+q) = %v, expected is_accepted=%t", name, err, isAccepted)
+		}
+		route, isFound := table.FindZoneRoute(FoldName(name + ".ssh." + Zone))
+		if isAccepted && (isFound == strings.Contains(name, "@") || isFound && route.Identity != name) {
+			t.Errorf("the zone name of %+q has route=%+v, expected that identity, or none if the name has @", name, route)
 		}
 	}
 }

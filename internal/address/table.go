@@ -68,8 +68,6 @@ type Route struct {
 	Service string
 	// Identity is the name of the host of an addressable service, or "".
 	Identity string
-	// IsIdentityFolded says that Identity is from a name in Zone, and so has lost its case.
-	IsIdentityFolded bool
 	// Destination has a zero Host if the client named only the service.
 	Destination Destination
 }

@@ -115,10 +115,10 @@ func (a *application) newApplyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "apply -f FILE", Short: "Create or replace objects in one atomic transaction", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) (err error) {
-			if request.Transaction, err = a.readManifests(paths); err != nil {
+			if request.Transaction, err = a.readManifests(paths, prune); err != nil {
 				return err
 			}
-			request.Transaction.Prune, request.Transaction.ExpectedIndex = prune, expectedIndex
+			request.Transaction.ExpectedIndex = expectedIndex
 			return a.applyAndPrint(ctx, api, &request)
 		}),
 	}

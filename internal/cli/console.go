@@ -45,8 +45,10 @@ func (a *application) serveConsole(ctx context.Context, api *apiclient.Client, l
 	following.Go(func() { api.FollowMembers(ctx, func() { a.refreshControllers(ctx, api) }) })
 	handler := console.NewHandler(api, func(ctx context.Context, _ *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error) {
 		return api.GetStatus(ctx)
+	}, func(ctx context.Context, request *apiv1.PredictLossRequest) (*apiv1.PredictLossResponse, error) {
+		return api.PredictLoss(ctx, request.Regions, request.Routers)
 	})
-	guard := proxy.NewGuard(console.AddActions(handler, api), func(path string) {
+	guard := proxy.NewGuard(console.AddEditor(console.AddActions(handler, api), api), func(path string) {
 		url := "http://" + listener.Addr().String() + path
 		if err := a.writeSummary(map[string]string{"url": url}, "Console link (works once): %s", url); err != nil {
 			fmt.Fprintln(a.stderr, "holdfast: warning:", err)

@@ -25,9 +25,6 @@ func newDialFunc(overlay *sdk.Client) tunnel.DialFunc {
 }
 
 func dialRoute(ctx context.Context, overlay *sdk.Client, network string, route address.Route) (*sdk.Conn, error) {
-	if route.IsIdentityFolded {
-		ctx = sdkhook.WithFoldedHost(ctx)
-	}
 	if route.Identity != "" {
 		return overlay.DialHostDestination(ctx, route.Service, route.Identity, network, route.Destination.String())
 	}

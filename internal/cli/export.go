@@ -24,7 +24,6 @@ func (a *application) newExportCommand() *cobra.Command {
 			}
 			writer := manifest.DocumentWriter{Writer: a.stdout}
 			if err := a.visitExported(ctx, api, request, writer.WriteObjects); err != nil {
-				writer.Abort()
 				return err
 			}
 			return writer.Close()

@@ -73,9 +73,9 @@ func addManifestFlag(command *cobra.Command, paths *[]string) {
 	_ = command.MarkFlagRequired("file")
 }
 
-// readManifests merges the files at paths into one transaction.
-func (a *application) readManifests(paths []string) (*apiv1.Transaction, error) {
-	merged := &apiv1.Transaction{}
+// readManifests merges the files at paths into one transaction, which has the field prune.
+func (a *application) readManifests(paths []string, prune bool) (*apiv1.Transaction, error) {
+	merged := &apiv1.Transaction{Prune: prune}
 	for _, path := range paths {
 		addManifests := a.addManifestFile
 		if isDirectory(path) {
@@ -126,7 +126,9 @@ func (a *application) addManifestDirectory(merged *apiv1.Transaction, directory 
 				fmt.Fprintf(a.stderr, "holdfast: warning: subdirectory %s is not read unless it has its own -f\n", path)
 			}
 		case hasManifestName(entry):
-			if err := a.addManifestFile(merged, path); errors.Is(err, manifest.ErrNoObject) {
+			if err := a.addManifestFile(merged, path); merged.Prune && errors.Is(err, manifest.ErrEmptyFile) {
+				return fmt.Errorf("%w; before --prune, delete the file or write a comment into it", err)
+			} else if errors.Is(err, manifest.ErrNoObject) {
 				fmt.Fprintf(a.stderr, "holdfast: warning: %s defines no object\n", path)
 			} else if err != nil {
 				return err

@@ -31,6 +31,8 @@ type fakeController struct {
 	apiv1connect.UnimplementedConfigServiceHandler
 	// writeError answers Apply.
 	writeError apierror.Code
+	// listError, unless it is 0, answers List.
+	listError apierror.Code
 	// refusalDelay precedes the answer to Apply and to ListServices.
 	refusalDelay time.Duration
 	readCount    atomic.Int64

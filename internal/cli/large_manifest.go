@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
@@ -32,17 +33,14 @@ func sendManifest(ctx context.Context, api *apiclient.Client, request *apiv1.App
 	if fitsOneRequest(request.Transaction) {
 		return sendTransaction(ctx, api, request, aliases)
 	}
-	// Another attempt has other content, so it needs another request ID.
+	contentHash, err := apicodec.HashTransaction(request.Transaction)
+	if err != nil {
+		return nil, err
+	}
+	// A refusal is the final outcome of its request ID, so another attempt needs another.
 	mayRepeat := !request.DryRun && request.RequestId == "" && request.Transaction.ExpectedIndex == 0
 	for reductionCount := 1; ; reductionCount++ {
-		reduced, omittedCount, err := reduceManifest(ctx, api, request)
-		if err != nil {
-			return nil, aliases.ExpandError(err)
-		}
-		response, err := sendTransaction(ctx, api, &apiv1.ApplyRequest{RequestId: request.RequestId, DryRun: request.DryRun, Transaction: reduced}, aliases)
-		if response.GetResult() != nil {
-			response.Result.UnchangedCount += uint32(omittedCount)
-		}
+		response, err := sendDifferences(ctx, api, request, contentHash, aliases)
 		if !mayRepeat || !errors.Is(err, apierror.Conflict) {
 			return response, err
 		}
@@ -52,20 +50,48 @@ func sendManifest(ctx context.Context, api *apiclient.Client, request *apiv1.App
 	}
 }
 
-func reduceManifest(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) (reduced *apiv1.Transaction, omittedCount int, err error) {
-	reduction, err := manifest.NewReduction(request.Transaction)
+// sendDifferences makes one attempt of sendManifest. contentHash identifies the whole manifest, because a repeat finds other differences.
+func sendDifferences(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest, contentHash uint64, aliases manifest.FileAliases) (*apiv1.ApplyResponse, error) {
+	reduction, index, err := compareWithCluster(ctx, api, request)
 	if err != nil {
+		return nil, api.ReportUnsent(request.RequestId, aliases.ExpandError(err))
+	}
+	reduced, omittedCount, refusal := finishReduction(reduction, index, request)
+	if refusal = aliases.ExpandError(refusal); refusal != nil {
+		if request.DryRun || request.RequestId == "" {
+			return nil, refusal
+		}
+		// An earlier attempt may have committed. This transaction never applies, and returns the result of that one.
+		reduced = &apiv1.Transaction{ExpectedIndex: math.MaxUint64}
+	}
+	response, err := sendTransaction(ctx, api, &apiv1.ApplyRequest{RequestId: request.RequestId, DryRun: request.DryRun, Transaction: reduced, ContentHash: contentHash}, aliases)
+	switch result := response.GetResult(); {
+	case refusal != nil && apicodec.IsCommittedOutcome(err):
+		return nil, refusal
+	case result == nil:
+	case request.DryRun || response.Index > index:
+		result.UnchangedCount += uint32(omittedCount)
+	default:
+		// The result is that of an earlier attempt, which omitted other identities.
+		result.UnchangedCount = uint32(max(0, len(request.Transaction.Puts)-int(result.CreatedCount+result.UpdatedCount)))
+	}
+	return response, err
+}
+
+// compareWithCluster returns a Reduction that has seen the snapshot at index.
+func compareWithCluster(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) (reduction *manifest.Reduction, index uint64, err error) {
+	if reduction, err = manifest.NewReduction(request.Transaction); err != nil {
 		return nil, 0, err
 	}
-	var index uint64
 	err = api.VisitPages(ctx, &apiv1.ListRequest{Kinds: reduction.ListKinds(), Linearizable: !request.DryRun}, func(page *apiv1.ListResponse) error {
 		index = page.Index
 		reduction.AddStored(page.Objects)
 		return nil
 	})
-	if err != nil {
-		return nil, 0, err
-	}
+	return reduction, index, err
+}
+
+func finishReduction(reduction *manifest.Reduction, index uint64, request *apiv1.ApplyRequest) (reduced *apiv1.Transaction, omittedCount int, err error) {
 	if expectedIndex := request.Transaction.ExpectedIndex; !request.DryRun && expectedIndex > index {
 		return nil, 0, apierror.New(apierror.Conflict, "expected_index=%d is greater than index=%d", expectedIndex, index)
 	}

@@ -21,11 +21,10 @@ func (a *application) newDiffCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "diff -f FILE", Short: "Show what apply would change", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
-			transaction, err := a.readManifests(paths)
+			transaction, err := a.readManifests(paths, prune)
 			if err != nil {
 				return err
 			}
-			transaction.Prune = prune
 			response, err := sendManifest(ctx, api, &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})
 			if err != nil {
 				return err
@@ -53,7 +52,7 @@ func (a *application) newValidateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "validate -f FILE", Short: "Check configuration files and their assertions offline", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			transaction, err := a.readManifests(paths)
+			transaction, err := a.readManifests(paths, false)
 			if err != nil {
 				return err
 			}

@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -208,6 +210,18 @@ func TestEveryRouterIsForbidden(t *testing.T) {
 	n.routers[0].isForbidden = false
 	n.runFor(time.Minute)
 	device.logIn()
+}
+
+func TestHostWithNoRouterLogsTheCauseOnce(t *testing.T) {
+	n := newTestNetwork(t)
+	var log strings.Builder
+	host := n.newDevice(func(config *Config) { config.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
+	host.directoryDelay = lan
+	host.Listen(n.now, ListenOptions{Service: "wms", RouterCount: 2}, func(_ *Listener, err error) { t.Errorf("Listen returned error=%v, expected it to wait", err) })
+	n.runFor(10 * time.Minute)
+	if count := strings.Count(log.String(), "no permitted router"); count != 1 || host.fetchCount < 2 {
+		t.Errorf("log=%q after fetch_count=%d, expected one warning for several fetches", log.String(), host.fetchCount)
+	}
 }
 
 func TestHostRebindsThroughRestartedRouter(t *testing.T) {

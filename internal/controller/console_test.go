@@ -64,6 +64,8 @@ func TestConsoleAdmitsOnlyAdmins(t *testing.T) {
 	device := c.connect(credentials)
 	requireCode(t, "history", discard(device.GetHistory(t.Context(), &apiv1.GetHistoryRequest{})), apierror.PermissionDenied)
 	requireCode(t, "network", discard(device.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{})), apierror.PermissionDenied)
+	requireCode(t, "load", discard(device.GetLoad(t.Context(), &apiv1.GetLoadRequest{SinceMs: 1})), apierror.PermissionDenied)
+	requireCode(t, "load of a day", discard(c.Admin.GetLoad(t.Context(), &apiv1.GetLoadRequest{SinceMs: 86_400_000})), apierror.InvalidArgument)
 	requireCode(t, "search", discard(device.Search(t.Context(), &apiv1.SearchRequest{Query: "a"})), apierror.PermissionDenied)
 }
 

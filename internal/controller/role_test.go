@@ -64,7 +64,7 @@ func (c *testCluster) isDenied(caller *http.Client, method protoreflect.MethodDe
 func TestEveryHandlerEnforcesItsPermission(t *testing.T) {
 	c := startCluster(t, 1)
 	isRead := func(name string) bool {
-		return slices.ContainsFunc([]string{"List", "Get", "Watch", "Search", "Explain", "Describe", "Read", "Predict"}, func(verb string) bool { return strings.HasPrefix(name, verb) })
+		return slices.ContainsFunc([]string{"List", "Get", "Find", "Watch", "Search", "Explain", "Describe", "Read", "Predict"}, func(verb string) bool { return strings.HasPrefix(name, verb) })
 	}
 	for role, isAllowed := range map[apiv1.Role]func(string) bool{
 		apiv1.Role_ROLE_UNSPECIFIED: func(string) bool { return false },

@@ -27,12 +27,17 @@ const (
 	maxSuspension = 1500 * time.Millisecond
 	// maxAbsence is how long a listener can have no router, and still get the statement of every loss in that time.
 	maxAbsence = protocol.KeySetLifetime * 3 / 4
+	// maxUninformedTime is how long an ingress can still supply the statement of a loss that the listener's routers
+	// have missed. Their controller may have been cut off for the other half. The margin covers the age of a Welcome.
+	maxUninformedTime = protocol.KeySetLifetime/2 - protocol.AuditInterval
 )
 
 var (
 	errAttributeRemoved    = apierror.New(apierror.PermissionDenied, "the identity has lost an attribute that this stream presented")
 	errAttributeUnverified = apierror.New(apierror.Rejected,
 		"the host has had no router for over %s, and cannot verify the attributes that this stream presented", maxAbsence)
+	errRoutersUninformed = apierror.New(apierror.Rejected,
+		"the host's routers have had no controller with a lease for over %s, so it cannot verify the attributes that this stream presented", maxUninformedTime)
 )
 
 // attributeLoss is the newest AttributeStatement of an identity.
@@ -50,6 +55,8 @@ type presentation struct {
 	suspendedUntil clock.Instant
 	// wasInputComplete says that all data had arrived before the suspension.
 	wasInputComplete bool
+	// isRequestDeferred says that the host asks for the caller's statement when the stream has a circuit again.
+	isRequestDeferred bool
 }
 
 func (c *Conn) recordPresentation(mask uint32, clusterTime time.Time) {
@@ -110,12 +117,8 @@ func (e *Endpoint) sweepAttributes(now clock.Instant) {
 	for _, listener := range e.listeners.CloneValues() {
 		for _, host := range listener.streams.CloneValues() {
 			conn, isConn := host.Observer.(*Conn)
-			if !isConn || conn.presented == nil || !e.reviewPresentation(now, host, conn) {
-				continue
-			}
-			if key := (attributeRequestKey{host.association, host.caller.Identity}); key.association != nil && !isRequested[key] {
-				isRequested[key] = true
-				key.association.requestAttributes(now, host.caller)
+			if isConn && conn.presented != nil && e.reviewPresentation(now, host, conn) {
+				host.requestAttributesOnce(now, isRequested)
 			}
 		}
 	}
@@ -168,19 +171,79 @@ func (c *Conn) resetForLostAttribute(now clock.Instant) {
 // It runs before each change of the routers, and with each audit.
 func (l *Listener) checkAbsence(now clock.Instant) {
 	checkedAt := l.endpoint.config.Clock.Now()
-	wasAbsent := checkedAt.Sub(l.routedAt) > maxAbsence
+	absence := checkedAt.Sub(l.routedAt)
 	if len(l.routers) > 0 {
 		l.routedAt = checkedAt
 	}
-	if !wasAbsent {
-		return
-	}
-	// No audit updates routedAt while the listener has no stream, so a recent presentation is exempt.
-	cutoffMs := l.endpoint.trust.ClusterTime().Add(-maxAbsence).UnixMilli()
-	for _, host := range l.streams.CloneValues() {
-		if conn, isConn := host.Observer.(*Conn); isConn && conn.presented != nil && conn.presented.presentedAtMs < cutoffMs {
+	if absence > maxAbsence {
+		for _, host := range l.listPresentingStreams(maxAbsence) {
 			host.Fail(now, errAttributeUnverified)
 		}
+	}
+	// After a sleep, the routers' last reports are from before it.
+	hasFreshReports := len(l.routers) > 0 && absence <= 2*protocol.AuditInterval
+	if l.config.Output.LacksLeasedController() {
+		l.hasLackedController = true
+	} else if hasFreshReports && l.endpoint.trust.IsValid() {
+		if l.isUninformed() {
+			l.verifyPresentations(now)
+		}
+		l.informedAt, l.hasLackedController = checkedAt, false
+	}
+}
+
+// isUninformed reports whether neither the listener's routers nor an ingress may have told it of a lost attribute.
+func (l *Listener) isUninformed() bool {
+	lacksController := l.hasLackedController || l.config.Output.LacksLeasedController()
+	return lacksController && l.endpoint.config.Clock.Now().Sub(l.informedAt) > maxUninformedTime
+}
+
+// verifyPresentations follows the return of a controller. Only a stream with a circuit can ask for the statement of its caller.
+func (l *Listener) verifyPresentations(now clock.Instant) {
+	isRequested := map[attributeRequestKey]bool{}
+	for _, host := range l.listPresentingStreams(maxUninformedTime) {
+		switch {
+		case l.endpoint.suspensions.isExtended(now, host):
+			host.Fail(now, errRoutersUninformed)
+		case host.IsAttached():
+			host.requestAttributesOnce(now, isRequested)
+		default:
+			host.Observer.(*Conn).presented.isRequestDeferred = true
+		}
+	}
+}
+
+// verifyResumption follows each attach. A stream that only moves or fails over stays an open one, which no outage of the
+// controllers may end. wasExtended is the result of suspensionTable.isExtended before the attach.
+func (h *hostEnd) verifyResumption(now clock.Instant, wasExtended bool) {
+	if !h.hasPresentedBefore(maxUninformedTime) {
+		return
+	}
+	switch presented := h.Observer.(*Conn).presented; {
+	case wasExtended && (presented.isRequestDeferred || h.listener.isUninformed()):
+		h.Fail(now, errRoutersUninformed)
+	case presented.isRequestDeferred:
+		presented.isRequestDeferred = false
+		h.association.requestAttributes(now, h.caller)
+	}
+}
+
+// hasPresentedBefore reports whether the stream has presented an attribute more than age ago. No audit runs while
+// a listener has no stream, so only that time is known to have been without a router or a controller.
+func (h *hostEnd) hasPresentedBefore(age time.Duration) bool {
+	conn, isConn := h.Observer.(*Conn)
+	return isConn && conn.presented != nil && conn.presented.presentedAtMs < h.listener.endpoint.trust.ClusterTime().Add(-age).UnixMilli()
+}
+
+func (l *Listener) listPresentingStreams(age time.Duration) []*hostEnd {
+	return l.streams.Select(func(host *hostEnd) bool { return host.hasPresentedBefore(age) })
+}
+
+// requestAttributesOnce skips a request that isRequested holds, and adds any other.
+func (h *hostEnd) requestAttributesOnce(now clock.Instant, isRequested map[attributeRequestKey]bool) {
+	if key := (attributeRequestKey{h.association, h.caller.Identity}); key.association != nil && !isRequested[key] {
+		isRequested[key] = true
+		key.association.requestAttributes(now, h.caller)
 	}
 }
 

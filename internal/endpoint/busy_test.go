@@ -325,6 +325,7 @@ func (h *busyHost) SendRouted(_ ids.Router, _ protocol.Flow, _ protocol.Flags, e
 }
 
 func (h *busyHost) RequestPath(ids.Router, *wirev1.PathRequest) {}
+func (h *busyHost) LacksLeasedController() bool                 { return false }
 func (h *busyHost) HandleDrained(clock.Instant)                 {}
 
 // handleAnswers acknowledges replies, closes the streams beyond the idle ones, and answers audits.

@@ -51,11 +51,13 @@ func (s *Stream) Reject(now clock.Instant, cause error) error {
 // attach makes the circuit of an open the stream's own, and applies that open.
 func (h *hostEnd) attach(now clock.Instant, flags protocol.Flags, header *protocol.Header, open *stream.Segment) {
 	h.leaveCircuit(now)
+	wasExtended := h.listener.endpoint.suspensions.isExtended(now, h)
 	h.listener.endpoint.suspensions.remove(h)
 	h.association, h.sequence, h.index = h.listener.getOrCreateAssociation(now, header), header.Sequence, header.Index
 	h.association.streams.Set(h.sequence, h)
 	route := h.association.learnRoutes(now, header, true)
 	h.AttachHost(now, route, max(header.RoundTrip, open.RoundTrip))
+	h.verifyResumption(now, wasExtended)
 	h.Receive(now, route, flags, open)
 }
 

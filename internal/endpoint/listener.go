@@ -36,6 +36,8 @@ type ListenerOutput interface {
 	RequestPath(router ids.Router, request *wirev1.PathRequest)
 	// HandleDrained reports that no stream is left after Drain.
 	HandleDrained(now clock.Instant)
+	// LacksLeasedController reports whether the listener has routers, and none reaches a controller whose lease allows a login.
+	LacksLeasedController() bool
 }
 
 // ListenerConfig describes a Listener.
@@ -59,8 +61,10 @@ type Listener struct {
 	// service is 0 until SetServiceID.
 	service ids.Service
 	routers []ids.Router
-	// routedAt is when checkAbsence last found a router, on Config.Clock.
-	routedAt clock.Instant
+	// routedAt is when checkAbsence last found a router, and informedAt one with a leased controller, on Config.Clock.
+	routedAt, informedAt clock.Instant
+	// hasLackedController says that the routers have had no leased controller at some time since informedAt.
+	hasLackedController bool
 	// isSuspensionUnaudited is from SetSuspensionAudited.
 	isSuspensionUnaudited bool
 	// ranges is nil until AdoptRanges.

@@ -233,6 +233,8 @@ func (n *network) RequestPath(ids.Router, *wirev1.PathRequest) {
 	n.schedule(30*time.Millisecond, func() { n.listener.HandlePathReply(n.now, reply) })
 }
 
+func (n *network) LacksLeasedController() bool { return false }
+
 func (n *network) HandleDrained(clock.Instant) { n.isDrained = true }
 
 // dial is a client's stream with the part of its device and its ingress.

@@ -131,7 +131,36 @@ func TestClosedOpenGetsNoHandshake(t *testing.T) {
 	}
 }
 
-func TestOwnLatenessCausesNoProbe(t *testing.T) {
+func TestLateClientProbesOnlyFewStreamsWithinGrace(t *testing.T) {
+	const streamCount, exemptCount, framesPerProbe = 50, 8, 2
+	n := newNetwork(t, 1, Config{})
+	clients, hosts := make([]*dial, streamCount), make([]*Stream, streamCount)
+	for index := range streamCount {
+		clients[index], hosts[index] = n.connect(DialOptions{})
+	}
+	n.run(time.Second)
+	n.timers.Lateness.Record(n.now, 200*time.Millisecond)
+	grace := n.timers.Lateness.Grace(n.now)
+	n.setRouteDown(0, true)
+	n.setRouteDown(1, true)
+	frames := n.capture()
+	for _, client := range clients {
+		must(client.Write(n.now, []byte("request")))
+	}
+	if n.run(grace - time.Millisecond); len(*frames) != streamCount+exemptCount*framesPerProbe {
+		t.Errorf("frame_count=%d within the grace, expected %d", len(*frames), streamCount+exemptCount*framesPerProbe)
+	}
+	n.setRouteDown(0, false)
+	n.setRouteDown(1, false)
+	n.run(grace)
+	for index, host := range hosts {
+		if n.readAll(host) != "request" {
+			t.Errorf("stream_index=%d did not repair the loss after the grace", index)
+		}
+	}
+}
+
+func TestLateHostSendsNoProbeWithinGrace(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
 	client, host := n.connect(DialOptions{})
 	n.run(time.Second)
@@ -140,14 +169,26 @@ func TestOwnLatenessCausesNoProbe(t *testing.T) {
 	n.setRouteDown(0, true)
 	n.setRouteDown(1, true)
 	frames := n.capture()
-	must(client.Write(n.now, []byte("request")))
+	must(host.Write(n.now, []byte("push")))
 	if n.run(grace - time.Millisecond); len(*frames) != 1 {
 		t.Errorf("frame_count=%d within the grace, expected 1", len(*frames))
 	}
 	n.setRouteDown(0, false)
 	n.setRouteDown(1, false)
-	if n.run(grace); n.readAll(host) != "request" {
+	if n.run(grace); n.readAll(client.Stream) != "push" {
 		t.Error("the stream did not repair the loss after the grace")
+	}
+}
+
+func TestLateClientLeavesDeadRouteWithinGrace(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	n.run(time.Second)
+	n.timers.Lateness.Record(n.now, 300*time.Millisecond)
+	n.setRouteDown(protocol.RouteFirst, true)
+	must(client.Write(n.now, []byte("request")))
+	if elapsed, limit := n.runUntil(time.Minute, host.IsReadable), 170*time.Millisecond; elapsed > limit {
+		t.Errorf("elapsed=%s, expected at most %s", elapsed, limit)
 	}
 }
 

@@ -216,6 +216,7 @@ func (s *simulation) forgeFrame() {
 func runSimulation(t *testing.T, seed uint64) (trace uint64) {
 	const faultPeriod = 5 * time.Second
 	s := &simulation{network: newNetwork(t, seed, Config{MemoryLimit: 64 << 10 << (seed % 8)}), isHostile: true}
+	earliestRenewalExpiry := s.now.Add(secure.RenewalLifetime)
 	s.accept = s.acceptStream
 	s.intercept = s.interceptFrame
 	s.addTransfer()
@@ -243,14 +244,27 @@ func runSimulation(t *testing.T, seed uint64) (trace uint64) {
 		s.deliver(frame)
 	}
 	s.run(20 * time.Minute)
-	if s.timers.Deadline() < s.now.Add(time.Hour) || s.host.usage != (usage{renewalCount: s.host.usage.renewalCount}) || s.listener.sessions.Len() > 0 {
-		t.Errorf("an early timer, %d sessions or usage=%+v remain", s.listener.sessions.Len(), s.host.usage)
-	}
+	s.checkOnlyRenewalsRemain(earliestRenewalExpiry)
 	s.run(secure.RenewalLifetime)
 	if s.timers.Deadline() != clock.Never || len(s.listener.renewals.byHandshake) > 0 || s.host.accounts.Len() > 0 {
 		t.Errorf("a timer, %d renewal secrets or %d accounts remain", len(s.listener.renewals.byHandshake), s.host.accounts.Len())
 	}
 	return s.trace
+}
+
+// checkOnlyRenewalsRemain requires that each remaining timer and account belongs to a renewal secret.
+func (s *simulation) checkOnlyRenewalsRemain(earliestExpiry clock.Instant) {
+	renewals, holders := s.listener.renewals.byHandshake, map[ids.Identity]bool{}
+	for _, renewal := range renewals {
+		holders[renewal.identity] = true
+	}
+	if deadline := s.timers.Deadline(); deadline < earliestExpiry {
+		s.Errorf("a timer remains: deadline=%d, expected at least %d", deadline, earliestExpiry)
+	}
+	if s.listener.sessions.Len() > 0 || s.host.usage != (usage{renewalCount: int32(len(renewals))}) || s.host.accounts.Len() != len(holders) {
+		s.Errorf("session_count=%d usage=%+v account_count=%d, expected only renewal_count=%d of identity_count=%d",
+			s.listener.sessions.Len(), s.host.usage, s.host.accounts.Len(), len(renewals), len(holders))
+	}
 }
 
 func (s *simulation) isFinished() bool {

@@ -111,6 +111,12 @@ func (t *suspensionTable) add(now clock.Instant, added *suspension) {
 	t.endpoint.config.Timers.ScheduleBy(&t.timer, now.Add(suspensionAuditDelay))
 }
 
+// isExtended reports whether host is suspended, and would have ended by now without its service's resume_timeout_ms.
+func (t *suspensionTable) isExtended(now clock.Instant, host *hostEnd) bool {
+	caller := t.callers.Get(host.getSuspensionKey())
+	return caller != nil && caller.streams.Has(host) && now > caller.streams.Get(host).defaultDeadline
+}
+
 // remove does nothing unless host is suspended.
 func (t *suspensionTable) remove(host *hostEnd) {
 	key := host.getSuspensionKey()

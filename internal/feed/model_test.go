@@ -269,6 +269,7 @@ func (m *model) checkAllow(access policy.Access) {
 	if isFiltered := !mayHaveLost(access.Client.ID) && !mayHaveLost(access.Host.ID); isFiltered && m.replica.MayHaveLost(&access) {
 		m.fail("access=%+v may have lost, and yet the filter passes over its identities", access)
 	}
+	m.checkLossIndex(access)
 	if m.hasGap || index == 0 || min(index, access.Index)/epochLength < max(index, m.answeredIndex)/epochLength {
 		return
 	}
@@ -284,6 +285,22 @@ func (m *model) checkAllow(access policy.Access) {
 			m.fail("access=%+v has decision=%+v, although the state at index=%d allows it", access, decision, index)
 		}
 		m.counts["exact allows"]++
+	}
+}
+
+// checkLossIndex requires that the loss index and the change index cover each revocation up to the replica's index, also after a gap.
+func (m *model) checkLossIndex(access policy.Access) {
+	index := m.replica.Index()
+	isLaterInEpoch := index > access.Index && index/epochLength == access.Index/epochLength
+	if !isLaterInEpoch || !allows(m.states[access.Index], access) || allows(m.states[index], access) {
+		return
+	}
+	if min(m.replica.AppliedLossIndex(), m.replica.ChangeIndex()) <= access.Index || !m.replica.MayHaveLost(&access) {
+		m.fail("access=%+v is revoked at index=%d, and yet loss_index=%d change_index=%d may_have_lost=%t",
+			access, index, m.replica.AppliedLossIndex(), m.replica.ChangeIndex(), m.replica.MayHaveLost(&access))
+	}
+	if m.hasGap {
+		m.counts["revocations after a gap"]++
 	}
 }
 
@@ -346,7 +363,7 @@ func TestReplicaAgreesWithCommittedStates(t *testing.T) {
 		}
 	}
 	t.Log(counts)
-	for _, name := range []string{"verdicts 1", "verdicts 2", "verdicts 3", "exact allows", "pages", "epochs"} {
+	for _, name := range []string{"verdicts 1", "verdicts 2", "verdicts 3", "exact allows", "pages", "epochs", "revocations after a gap"} {
 		if counts[name] == 0 {
 			t.Errorf("%d seeds had no %s", seedCount, name)
 		}

@@ -117,14 +117,15 @@ func (c *Credit) Release(key uint64) {
 }
 
 // RecordAnswer is Release for a request that was answered. It reports whether that has waited in a standing queue.
-func (c *Credit) RecordAnswer(now clock.Instant, key uint64, answered Request) (hasQueued bool) {
+// Up to localDelay of its wait may have been for this node's processor, which is no evidence of a queue beyond it.
+func (c *Credit) RecordAnswer(now clock.Instant, key uint64, answered Request, localDelay time.Duration) (hasQueued bool) {
 	c.progress.advance(now)
 	c.baseDelay.recordSample(now, max(now.Sub(answered.sentAt), 1))
 	baseDelay := c.baseDelay.getMinimum()
 	if now.Sub(answered.sentAt) > maxAnswerTime {
 		baseDelay = 0
 	}
-	hasQueued = c.progress.now.Sub(answered.sentAtProgress) > baseDelay+maxRemoteDelay || isRecent(now, c.queueReportedAt, 2*updateInterval)
+	hasQueued = c.progress.now.Sub(answered.sentAtProgress) > baseDelay+localDelay+maxRemoteDelay || isRecent(now, c.queueReportedAt, 2*updateInterval)
 	growth := 1.0
 	if c.level.isFull || isRecent(now, c.queueReportedAt, standingDuration) {
 		growth = standingGrowth
@@ -172,7 +173,7 @@ func (c *Credit) TakeLoad(now clock.Instant) *wirev1.Load {
 	// The rates within a stall say nothing about the capacity.
 	isStalled := c.unansweredCount > 0 && c.progress.advancedAt <= c.level.updatedAt
 	if !isStalled || now.Sub(c.level.updatedAt) >= idleDuration {
-		c.updateLevel(now, 0)
+		c.updateLevel(now, 0, 0)
 	}
 	return c.level.Load()
 }

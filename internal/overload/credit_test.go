@@ -54,7 +54,7 @@ func TestCreditShrinksOnlyBehindStandingQueue(t *testing.T) {
 				if now = now.Add(testCase.answerGap); index == 1 {
 					now = now.Add(testCase.stall)
 				}
-				c.RecordAnswer(now, 1, request)
+				c.RecordAnswer(now, 1, request, 0)
 			}
 			if c.HasStandingQueue(now) != testCase.isStanding || (c.limit < initialCredit) != testCase.isStanding {
 				t.Errorf("is_standing=%t limit=%g, expected is_standing=%t, and only then a limit under %d", c.HasStandingQueue(now), c.limit, testCase.isStanding, initialCredit)

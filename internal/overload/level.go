@@ -51,6 +51,8 @@ type Level struct {
 	capacity float64
 	// minCapacity is Config.MinRate.
 	minCapacity float64
+	// unqueuedRate is the recent rate of starts as of the last time without a level or a backlog.
+	unqueuedRate float64
 	// arrivalCount and startCount count the tasks since updatedAt.
 	arrivalCount, startCount int
 	// sourceCounts holds each source's part of arrivalCount.
@@ -111,6 +113,7 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	switch {
 	case l.measureIdleShare(now) >= 1:
 		l.interval, l.isFull, l.capacity = 0, false, smooth(l.capacity, startRate, elapsed, idleDuration)
+		l.unqueuedRate = smoothPeak(l.unqueuedRate, float64(l.startCount)/elapsed.Seconds(), elapsed)
 	case isQueued && backlog.Delay > targetDelay && l.interval < estimate/8:
 		// A level that has nearly ended would take seconds to rise again.
 		l.capacity, l.interval, l.obeyedInterval = max(l.capacity, startRate), estimate, estimate
@@ -174,6 +177,11 @@ func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRa
 	ratio /= 1 + math.Pow(2*l.measureIdleShare(now), 4)
 	l.interval = min(max(time.Duration(float64(l.obeyedInterval)*ratio), time.Microsecond), limit)
 	l.obeyedInterval = time.Duration(smooth(float64(l.obeyedInterval), float64(l.interval), elapsed, feedbackDelay+min(l.obeyedInterval, feedbackDelay)))
+}
+
+// smoothPeak is smooth for a rate that falls ten times more slowly than it rises, and so outlasts a stall.
+func smoothPeak(peak, sample float64, elapsed time.Duration) float64 {
+	return max(smooth(peak, sample, elapsed, idleDuration), smooth(peak, sample, elapsed, 10*idleDuration))
 }
 
 // smooth moves mean toward a sample that has held for elapsed.

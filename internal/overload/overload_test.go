@@ -237,3 +237,16 @@ func TestOverloadIsLimitedAtOnceAfterShortStalls(t *testing.T) {
 		t.Errorf("interval=%s after 300ms of overload, expected at least 30ms", interval)
 	}
 }
+
+// Sources that get no level keep the pass from ending.
+func TestLevelStartsDuringTheFirstLongPass(t *testing.T) {
+	const sourceCount, arrivalInterval, maxLevelDelay = 200, 125 * time.Microsecond, 2 * maxRoundGap
+	scheduler := NewScheduler(Config{MinTurnLength: MinOpenTurnLength, MinRate: MinOpenRate, AfterInput: func(func(clock.Instant)) {}})
+	startedAt := clock.Instant(time.Hour)
+	for key, now := uint64(0), startedAt; scheduler.TakeLoad(now).GetIntervalUs() == 0; key, now = key+1, now.Add(arrivalInterval) {
+		if elapsed := now.Sub(startedAt); elapsed > maxLevelDelay {
+			t.Fatalf("no level after elapsed=%s with task_count=%d, expected one within %s", elapsed, scheduler.countTasks(), maxLevelDelay)
+		}
+		scheduler.Submit(now, NewRefusableTask(key%sourceCount, 0, func(clock.Instant, error) {}))
+	}
+}

@@ -129,12 +129,9 @@ func (q *queue) newRefusal(format string, arguments ...any) error {
 	return &apierror.Error{Code: apierror.Overloaded, RetryAfter: targetDelay, Message: q.level.Node + " is overloaded: " + fmt.Sprintf(format, arguments...)}
 }
 
-// measureDelay returns the wait of the oldest recent task.
-func (q *queue) measureDelay() time.Duration { return q.recent.Delay(q.progress.now) }
-
-// updateLevel counts no backlog for coveredCount tasks.
-func (q *queue) updateLevel(now clock.Instant, coveredCount int) {
-	backlog := Backlog{Delay: q.measureDelay(), Length: max(0, q.countTasks()-coveredCount), KeyCount: max(q.recent.KeyCount(), q.late.KeyCount())}
+// updateLevel counts no backlog for coveredCount tasks. pendingWait is time that the progress clock has yet to count.
+func (q *queue) updateLevel(now clock.Instant, coveredCount int, pendingWait time.Duration) {
+	backlog := Backlog{Delay: q.recent.Delay(q.progress.now.Add(pendingWait)), Length: max(0, q.countTasks()-coveredCount), KeyCount: max(q.recent.KeyCount(), q.late.KeyCount())}
 	if q.late.Len() > 0 {
 		// New work does not wait for the late tasks, so Delay only says that there is a backlog.
 		backlog.Delay = max(backlog.Delay, 2*targetDelay)

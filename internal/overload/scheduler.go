@@ -27,6 +27,9 @@ const (
 	unmeasuredTurnGrowth = 2
 	// MinOpenRate is Config.MinRate for opens: about 1% of a core at a router.
 	MinOpenRate = 80
+	// While it has no level, a server with long rounds starts unqueuedRateFactor times its Level.unqueuedRate, up to maxRateFactor times Config.MinRate.
+	unqueuedRateFactor = 1.5
+	maxRateFactor      = 5
 	// shedsPerStart refusals count as one task of a turn. A backlog that is shed at once stalls the input, and its sources repeat it at once.
 	shedsPerStart = 2
 )
@@ -123,7 +126,7 @@ func (s *Scheduler) runTurn(now clock.Instant) {
 	s.maxDelay = s.TakeMaxDelay(now)
 	s.progress.advance(now)
 	extraCount := s.countExtraStarts(now)
-	s.updateLevel(now, extraCount)
+	s.updateLevel(now, extraCount, 0)
 	s.adjustTurnLength(now.Sub(s.turnEndedAt))
 	s.startedCount = s.turnLength
 	for count := range s.turnLength + extraCount {
@@ -136,19 +139,32 @@ func (s *Scheduler) runTurn(now clock.Instant) {
 }
 
 // countExtraStarts returns what the present round adds to the next turn, for Config.MinRate.
+// A load that the server has just served without a queue is not the cause of a long round either.
 func (s *Scheduler) countExtraStarts(now clock.Instant) int {
-	stall := max(0, s.MeasureRound(now)-maxRoundGap)
-	return min(int(stall.Seconds()*s.config.MinRate), maxTurnGrowth*s.config.MinTurnLength)
+	round := s.MeasureRound(now)
+	count := max(0, round-maxRoundGap).Seconds() * s.config.MinRate
+	if s.level.interval == 0 {
+		count = max(count, (round-targetDelay).Seconds()*min(unqueuedRateFactor*s.level.unqueuedRate, maxRateFactor*s.config.MinRate))
+	}
+	return min(int(count), maxTurnGrowth*s.config.MinTurnLength)
 }
 
 // TakeLoad returns what to tell a peer that starts new work, or nil. The result must not be modified.
 func (s *Scheduler) TakeLoad(now clock.Instant) *wirev1.Load {
-	s.updateLevel(now, s.countExtraStarts(now))
+	// At the onset of an overload one pass can last for as long as the opens keep arriving, so the level must not wait for its end.
+	var pendingWait time.Duration
+	if round := now.Sub(s.progress.advancedAt); s.MeasureRound(now) > 0 && round > targetDelay {
+		pendingWait = min(round, s.progress.maxGap)
+	}
+	s.updateLevel(now, s.countExtraStarts(now), pendingWait)
 	return s.level.Load()
 }
 
+// IsFull reports whether the load exceeded the server's capacity at the last TakeLoad or turn.
+func (s *Scheduler) IsFull() bool { return s.level.isFull }
+
 func (s *Scheduler) adjustTurnLength(round time.Duration) {
-	s.peakRate = max(smooth(s.peakRate, s.level.capacity, round, idleDuration), smooth(s.peakRate, s.level.capacity, round, 10*idleDuration))
+	s.peakRate = smoothPeak(s.peakRate, s.level.capacity, round)
 	provenLength := min(int(s.peakRate*s.config.MaxRoundDuration.Seconds()/2), s.turnLength)
 	if s.turnLength == s.config.MinTurnLength {
 		s.passDuration = min(round, s.config.MaxRoundDuration)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -69,6 +70,7 @@ func newFlowTable(limit int) *flowTable {
 var getProcessFlows = sync.OnceValue(func() *flowTable {
 	table := newFlowTable(resources.GetDescriptorLimit(2*maxPorts) / 2)
 	table.shareMachinePorts(locateMachinePorts())
+	table.ports.machine.namespace = newNamespacePorts(context.Background(), namespacePortsAddress)
 	return table
 })
 

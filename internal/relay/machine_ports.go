@@ -15,10 +15,14 @@ import (
 // machinePortsReopenInterval bounds how long a process uses a table that a cleaner of temporary files has removed.
 const machinePortsReopenInterval = time.Second
 
+var errMachinePortsDenied = errors.New("another account's table of UDP ports denies it access, so any port may still receive another identity's replies")
+
 // machinePorts is a table that all hosts of a machine share. It gives each local UDP port to one PortFile at a time, which in turn gives
 // it to one caller. Its records are those of a PortFile, with an owner for the caller. It is safe for concurrent use.
 type machinePorts struct {
 	path string
+	// namespace is nil where the system has none.
+	namespace *namespacePorts
 	// mutex guards the fields below, and is a leaf. file is nil before the first claim and after a failure to open it.
 	mutex    sync.Mutex
 	file     *os.File
@@ -40,7 +44,22 @@ func locateMachinePorts() (path string) {
 }
 
 // claimPort records or extends a lease of owner, unless another owner has the port. The caller has bound the port, so no other process writes its record.
+// A table that is unusable knows of no owner, unless refusesEveryPort accepts its error.
 func (m *machinePorts) claimPort(owner uint64, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
+	isInFile, fileError := m.claimInFile(owner, port, server)
+	if !isInFile && fileError == nil || m.refusesEveryPort(fileError) {
+		return false, fileError
+	}
+	isInNamespace, namespaceError := m.namespace.claimPort(owner, port, server)
+	return isInNamespace || namespaceError != nil, errors.Join(fileError, namespaceError)
+}
+
+// refusesEveryPort reports whether err hides another host's leases, of which no namespace has a copy.
+func (m *machinePorts) refusesEveryPort(err error) bool {
+	return m.namespace == nil && errors.Is(err, errMachinePortsDenied)
+}
+
+func (m *machinePorts) claimInFile(owner uint64, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.file == nil || time.Since(m.openedAt) >= machinePortsReopenInterval {
@@ -51,23 +70,26 @@ func (m *machinePorts) claimPort(owner uint64, port uint16, server netip.AddrPor
 		}
 		m.openedAt = time.Now()
 	}
+	return claimSharedRecord(m.file, owner, port, server)
+}
+
+func claimSharedRecord(table *os.File, owner uint64, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
 	offset, now := locatePortRecord(port, server), time.Now()
-	held, err := readPortRecord(m.file, offset)
+	held, err := readPortRecord(table, offset)
 	if err != nil || held.isLive(now) && held.CallerHash != owner {
 		return false, err
 	}
-	return true, writePortRecord(m.file, offset, newPortRecord(owner, 0, now))
+	return true, writePortRecord(table, offset, newPortRecord(owner, 0, now))
 }
 
 // openFile refuses a link, which another user may have put in the directory.
 func (m *machinePorts) openFile() (*os.File, error) {
-	const everyUser = 0o666
 	path := m.path
 	listed, err := os.Lstat(path)
 	if errors.Is(err, os.ErrNotExist) {
-		if created, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, everyUser); err == nil {
-			// The umask has removed permissions. After a failure, the other users' hosts warn.
-			_ = created.Chmod(everyUser)
+		if created, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+			// After a failure, the other users' hosts get errMachinePortsDenied.
+			_ = allowEveryUser(created)
 			return created, nil
 		}
 		listed, err = os.Lstat(path)
@@ -79,7 +101,9 @@ func (m *machinePorts) openFile() (*os.File, error) {
 		return nil, fmt.Errorf("path=%s has mode=%s, expected a regular file with no other hard link", path, listed.Mode())
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
+	if errors.Is(err, os.ErrPermission) {
+		return nil, fmt.Errorf("%w: %w", errMachinePortsDenied, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if opened, err := file.Stat(); err != nil || !os.SameFile(listed, opened) {

@@ -141,23 +141,26 @@ func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) 
 	return false, errUnrecorded
 }
 
-// claimMachinePort reports false if a host with another file has leased port. Without a usable table it knows of none.
+// claimMachinePort reports false if a host with another file has leased port. Its only error is errMachinePortsDenied.
 // A reserved port is in no file, and so belongs to this process. Any other requires a successful claimPort.
-func (f *PortFile) claimMachinePort(machine *machinePorts, port uint16, server netip.AddrPort) bool {
+func (f *PortFile) claimMachinePort(machine *machinePorts, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
 	if f == nil || machine == nil {
-		return true
+		return true, nil
 	}
 	owner := uint64(f.writerID)
 	if !isReservedPort(port) {
 		owner = f.ownerID
 	}
-	isClaimed, err := machine.claimPort(owner, port, server)
+	isClaimed, err = machine.claimPort(owner, port, server)
 	if err != nil {
 		f.machineWarnings.Do(func() {
-			f.logger.Warn("cannot share UDP ports with other hosts of this machine, so none of them may serve the same UDP server", "path", machine.path, "error", err)
+			f.logger.Warn("a table of the UDP ports of this machine's hosts is unusable, so no other host may serve the same UDP server", "path", machine.path, "error", err)
 		})
 	}
-	return isClaimed || err != nil
+	if machine.refusesEveryPort(err) {
+		return false, errMachinePortsDenied
+	}
+	return isClaimed, nil
 }
 
 func (f *PortFile) updateRecordWithin(duration time.Duration, caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {

@@ -145,7 +145,10 @@ func (p *portLeases) recordLease(socket *net.UDPConn, file *PortFile) (isClaimed
 
 func (p *portLeases) claimPort(lease *portLease) (isClaimed bool, err error) {
 	isClaimed, err = p.selectFile(lease.file).claimPort(lease.caller, lease.local.Port(), lease.server)
-	return isClaimed && err == nil && lease.file.claimMachinePort(p.machine, lease.local.Port(), lease.server), err
+	if !isClaimed || err != nil {
+		return false, err
+	}
+	return lease.file.claimMachinePort(p.machine, lease.local.Port(), lease.server)
 }
 
 // selectFile returns the PortFile that records these leases, or nil.

@@ -160,7 +160,7 @@ func Start(options Options) (*Router, error) {
 		r.sampleUsage(now)
 		r.node.Pool.RunAtHeartbeat(func(clock.Instant) {
 			summary, _ := r.node.Pool.Summarize()
-			r.hosted.ObserveKeySet(summary.KeySet)
+			r.hosted.ObserveControllers(summary)
 		})
 		r.node.RunPeriodically(now, renewalCheckInterval, r.renewIfDue)
 		r.node.RunPeriodically(now, replacementInterval, r.replaceOutdatedConnection)

@@ -5,8 +5,6 @@
 package sdkhook
 
 import (
-	"context"
-
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 )
@@ -32,16 +30,6 @@ func (o *ListenOptions) getListenOptions() *client.ListenOptions { return &o.Lis
 func WithTargetProtocol[Option ~func(Options), Options interface{ getListenOptions() *client.ListenOptions }](protocol string) Option {
 	return func(options Options) { options.getListenOptions().TargetProtocol = protocol }
 }
-
-type foldedHostKey struct{}
-
-// WithFoldedHost sets client.DialRequest.IsHostFolded for the dials under the returned context.
-func WithFoldedHost(ctx context.Context) context.Context {
-	return context.WithValue(ctx, foldedHostKey{}, true)
-}
-
-// IsHostFolded reports whether ctx is from WithFoldedHost.
-func IsHostFolded(ctx context.Context) bool { return ctx.Value(foldedHostKey{}) != nil }
 
 // Stream is embedded in sdk.Conn.
 type Stream struct{ conn *endpoint.Conn }

@@ -32,3 +32,13 @@ also issues greater indexes, and the block must hold then.
 
 **Fix.** The egress names its blocks to the ingress before it tells the host. The ingress answers with a controller's signed statement that they were lifted, which the egress verifies with the keys of its feed.
 So no router's word lifts a block. [Routers decide](../routers-decide.md) has the details.
+
+**Two cases remained.**
+
+| Case | Before | Fix |
+|---|---|---|
+| The ingress has no proof and no controller, and the host's other router has one (`TestCutOffEgressLearnsOfLiftedBlockFromOtherEgress`) | 10 of 10 streams failed | The ingress asks that router, and passes its proof on. It keeps no state for that, because the first egress denies after 1 s anyway. |
+| Both egresses name the block while the ingress waits for a controller (`TestIngressAnswersEachCutOffEgress`) | The second got no answer, and reset the stream | One request for each egress |
+
+So an ingress without a current controller closes the circuits 1 s later for a block that only one egress knows.
+If none of the three routers has a proof, each gets the same messages as without the unblock, and must enforce the block. That is a limit.

@@ -1,6 +1,8 @@
 // A warehouse network with one device for each cause, and a browser that is signed in to the console.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { mkdirSync } from "node:fs";
+import { createServer } from "node:http";
 import { createRequire } from "node:module";
 import { join } from "node:path";
 import { allocateAddress, Cluster, exchangeEcho, waitUntil } from "./cluster.mjs";
@@ -101,8 +103,9 @@ export class Fixture {
       });
       keys.push(...current);
       previous = String(current);
-      if (await panel.getByText("Next page").count() === 0) return keys;
-      await panel.getByText("Next page").click();
+      const nextLink = panel.getByRole("link", { name: "Next page" });
+      if (await nextLink.count() === 0) return keys;
+      await nextLink.click();
     }
   }
 
@@ -111,6 +114,22 @@ export class Fixture {
     const commands = (await this.page.locator(`${selector} code`).allInnerTexts()).filter((text) => text.startsWith("holdfast ") && !/ [A-Z]{3}/.test(text));
     for (const command of commands) await this.cluster.runInShell("admin", command);
     return commands.length;
+  }
+
+  // postFromOtherOrigin submits a form to url, a data route, from another port, and returns the status. That is the same site, so the browser sends the cookie.
+  async postFromOtherOrigin(url) {
+    const server = createServer((_, response) => response.end(`<!doctype html><form method="post" action="${url}"><button>Send</button></form>`)).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    const otherPage = await this.page.context().newPage();
+    try {
+      await otherPage.goto(`http://127.0.0.1:${server.address().port}/`);
+      // Chromium can ignore a close that arrives while a navigation commits, so this waits for the load.
+      const [response] = await Promise.all([otherPage.waitForResponse(/\/data\//), otherPage.waitForURL(/\/data\//), otherPage.click("button")]);
+      return response.status();
+    } finally {
+      server.close();
+      await otherPage.close();
+    }
   }
 
   async provokeCauses() {

@@ -2,9 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { generateKeyPairSync, sign } from "node:crypto";
-import { once } from "node:events";
 import { cpSync, rmSync } from "node:fs";
-import { createServer } from "node:http";
 import { after, afterEach, before, test } from "node:test";
 import { enableLoopback, exchangeEcho, minorityGroupID, openEchoConnection, waitUntil } from "./cluster.mjs";
 import { Fixture } from "./fixture.mjs";
@@ -50,21 +48,12 @@ test("a viewer is named, and cannot block", async () => {
   assert.equal(await page.evaluate(async () => (await fetch('data/block?request={"identity":"scanner-ok"}', { method: "POST" })).status), 403);
 });
 
-test("staff with a mapped role block and unblock, and another origin cannot", async (context) => {
+test("staff with a mapped role block and unblock, and another origin cannot", async () => {
   await cluster.killProcesses(["console"]);
   await page.goto(`${await cluster.startConsole("ada", fixture.consoleAddress, {}, await enrollStaff())}#identity=scanner-stolen`);
   await waitForText("#caller", /Signed in as ada@corp.example \(helpdesk\)/);
 
-  // Another port of this host is the same site, so the browser sends the cookie.
-  const action = new URL('data/block?request={"identity":"scanner-stolen"}', page.url());
-  const other = createServer((_, response) => response.end(`<!doctype html><form method="post" action="${action}"><button>Send</button></form>`)).listen(0, "127.0.0.1");
-  context.after(() => other.close());
-  await once(other, "listening");
-  const otherPage = await page.context().newPage();
-  await otherPage.goto(`http://127.0.0.1:${other.address().port}/`);
-  const [response] = await Promise.all([otherPage.waitForResponse(/data\/block/), otherPage.click("button")]);
-  assert.equal(response.status(), 403);
-  await otherPage.close();
+  assert.equal(await fixture.postFromOtherOrigin(new URL('data/block?request={"identity":"scanner-stolen"}', page.url())), 403);
   assert.equal(await readCause("scanner-stolen"), "");
 
   await page.getByRole("button", { name: "Block" }).click();

@@ -109,6 +109,23 @@ func TestEnrollmentTokensAndKeys(t *testing.T) {
 	enroll(expiredKey, "device-4", "--name", "device-4").requireExit(exitPermissionDenied)
 }
 
+func TestKeyHolderGainsAttributeOnlyWithStatedPublicKey(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t, "--controllers", "1")
+	token := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--key", "fleet")).Token
+	runHoldfast(t, "enroll", "--token", token, "--name", "planned", "--out", c.resolveIdentity("planned")).requireExit(0)
+	c.applyManifest(`{"kind": "Identity", "name": "planned", "attributes": ["scanner"]}`).requireExit(exitFailure).requireOutput("requires its public_key")
+	requireNames(t, decodeOutput[listDocument](c.runAs("planned", "services")).Items)
+
+	stored := decodeOutput[struct {
+		Items []struct {
+			PublicKey string `json:"public_key"`
+		}
+	}](c.runAsAdmin("get", "identities", "planned"))
+	c.applyManifest(`{"kind": "Identity", "name": "planned", "attributes": ["scanner"], "public_key": "` + stored.Items[0].PublicKey + `"}`).requireExit(0)
+	requireNames(t, decodeOutput[listDocument](c.runAs("planned", "services")).Items, "wms")
+}
+
 func TestAuditStreamsWritesLoginsAndDenials(t *testing.T) {
 	t.Parallel()
 	c := startDevCluster(t)

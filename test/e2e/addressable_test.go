@@ -169,28 +169,22 @@ func TestNameReachesNoOtherIdentity(t *testing.T) {
 	t.Parallel()
 	c := startDevCluster(t)
 	c.applyAddressableManifest()
-	c.applyManifest(`{"kind": "Identity", "name": "Handheld-2", "attributes": ["handheld"]}
-{"kind": "Identity", "name": "Handheld-1"}`).requireExit(0)
-	c.enroll("Handheld-2")
 	socksAddress := c.startListener("scanner", "proxy", "--socks5")
 	checkZoneName := func(expected, host string) error {
 		return checkAnsweringHost(t, expected, "--proxy", "socks5h://"+socksAddress, "http://"+host+".status.holdfast.internal/")
 	}
-	for _, name := range []string{"handheld-1", "handheld-2", "Handheld-2"} {
-		c.startStatusHost(name)
-		address := c.startListener("scanner", "proxy", "--service", "status", "--host", name)
-		waitUntil(t, convergenceTimeout, name+" has bound", func() error { return checkAnsweringHost(t, name, "http://"+address) })
+	c.startStatusHost("handheld-1")
+	waitUntil(t, convergenceTimeout, "handheld-1 has bound", func() error { return checkZoneName("handheld-1", "HANDHELD-1") })
+
+	// DNS folds these names to that of the running host, so neither identity can become a host.
+	for _, name := range []string{"Handheld-1", "ｈandheld-1"} {
+		c.applyManifest(`{"kind": "Identity", "name": "` + name + `", "attributes": ["handheld"]}`).requireExit(0)
+		c.enroll(name)
+		c.runAsAdmin("explain", "scanner", "status", "--host", name).requireOutput(`"cause": "invalid_host_name"`)
+		c.runAs(name, "host", "--service", "status", "--target", startNameServer(t, name)).requireExit(exitInvalidArgument).requireOutput(`DNS reads it as \"handheld-1\"`)
+		c.runAs("scanner", "ping", "-c", "1", "status", "--host", name, "-o", "table").requireOutput("NOT_FOUND", "DNS reads it as")
 	}
-	// Handheld-1 may not bind the service.
-	requireNoError(t, checkZoneName("handheld-1", "HANDHELD-1"))
-	for _, name := range []string{"Handheld-2", "handheld-2"} {
-		if checkZoneName("no host", name) == nil {
-			t.Errorf("%s has been reached through a name that ignores case", name)
-		}
-		c.runAs("scanner", "ping", "-c", "1", name+".status.holdfast.internal", "-o", "table").requireOutput("INVALID_ARGUMENT", `Handheld-2`, "differ only in case")
-	}
-	c.runAsAdmin("explain", "scanner", "Handheld-2.status.holdfast.internal:80").requireOutput(`"cause": "ambiguous_host"`)
-	c.runAsAdmin("explain", "scanner", "status", "--host", "handheld-2").requireOutput(`"connectable": true`)
+	requireNoError(t, checkZoneName("handheld-1", "handheld-1"))
 
 	// The first device keeps running, and the proxy and its ingress hold that device's listener.
 	c.runAsAdmin("delete", "identity", "handheld-1").requireExit(0)

@@ -33,7 +33,7 @@ func TestTunnelAndMachinesFirewallKeepEachOther(t *testing.T) {
 	tunnel := s.startTunnel("tunnel")
 	for damage, check := range map[string]string{
 		"nft 'add table inet holdfast-holdfast0 { flags dormant; }'":      "! grep dormant ruleset",
-		"nft flush table inet holdfast-holdfast0/dns":                     "grep -A2 'chain reroute_' ruleset | grep 'mark set'",
+		"nft flush table inet holdfast-holdfast0/dns":                     "sed -n '/chain reroute_/,/}/p' ruleset | grep -A1 drop | grep 'mark set'",
 		"nft insert rule inet holdfast-holdfast0 classify counter accept": "! grep counter ruleset",
 	} {
 		s.laptop.require(damage)

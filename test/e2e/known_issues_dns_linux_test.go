@@ -9,20 +9,6 @@ func skipIfPublicAddress(t *testing.T, server route, issue string) {
 	t.Skip("expected failure: " + issue)
 }
 
-func TestKnownIssueLocalNameServerAnswersAfterBothProcessesEnd(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startSite(t)
-	server := route{s.laptop, "", "127.0.0.2"}
-	serveDNS(t, s.laptop.listenPacket("127.0.0.2:53"), "192.0.2.80")
-	tunnel := s.startTunnel("tunnel")
-	waitForAnswer(t, server, "wms.corp.example.", "198.1")
-	tunnel.Stop()
-	killResolverGroup(t)
-	skipIfPublicAddress(t, server, "without either process, a name server on the machine answers a covered name from its own data")
-}
-
 func TestKnownIssueFlushedRulesetPassesQueriesAfterBothProcessesEnd(t *testing.T) {
 	skipWithoutNft(t)
 	if !enterNamespaces(t) {

@@ -122,6 +122,21 @@ func TestForwardFirewallJudgesNameServersOfTunnelsClient(t *testing.T) {
 	requireNoError(t, checkCondition(strings.HasPrefix(ip, "198.1"), "behind a firewall that clears marks: address=%q error=%v", ip, err))
 }
 
+func TestForwardFirewallJudgesOwnNameServersOfClientThatMayNotUseTunnelsDNS(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	own := route{s.scanner, "", "10.99.1.1"}
+	const denyForwarder = "ip daddr 198.18.0.2 drop; oifname holdfast0 accept"
+	s.setGatewayFirewall(denyForwarder, "")
+	s.startTunnel("tunnel")
+	requireNoAnswer(t, own)
+	s.setGatewayFirewall(denyForwarder+"; ip daddr 10.99.1.1 accept", "")
+	waitForAnswer(t, own, "wms.corp.example.", "198.1")
+}
+
 // musl asks all its servers from one socket.
 func TestOnePortAsksSeveralNameServersThroughGateway(t *testing.T) {
 	if !enterNamespaces(t) {

@@ -225,6 +225,59 @@ func TestEveryQueryIsInspectedOrRefused(t *testing.T) {
 	waitForAnswers("removed", "192.0.2.80", "192.0.2.80")
 }
 
+func TestLocalNameServerIsRefusedAfterBothProcessesEnd(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	server := route{s.laptop, "", "127.0.0.2"}
+	serveDNS(t, s.laptop.listenPacket("127.0.0.2:53"), "192.0.2.80")
+	tunnel := s.startTunnel("tunnel")
+	waitForAnswer(t, server, "wms.corp.example.", "198.1")
+	tunnel.Stop()
+	waitForAnswer(t, server, "www.example.", "192.0.2.80")
+	killResolverGroup(t)
+	waitUntil(t, convergenceTimeout, "the machine refuses a query", func() error {
+		_, err := queryAddress(route{s.laptop, "", "10.99.1.1"}, "www.example.")
+		return checkCondition(err != nil, "it is answered")
+	})
+	if ip, err := queryAddress(server, "wms.corp.example."); err == nil {
+		t.Errorf("the covered name has address=%s, expected a refusal", ip)
+	}
+	// A machine may save this ruleset, and load it at a boot without a tunnel.
+	s.laptop.require("nft list ruleset > ruleset")
+	s.removeTunnel()
+	s.laptop.require("nft -f ruleset")
+	waitForAnswer(t, server, "wms.corp.example.", "192.0.2.80")
+}
+
+func TestSlowResolverCoversEveryNameThatTunnelHasReported(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	server := route{s.laptop, "", "10.99.1.1"}
+	tunnel := s.startTunnel("tunnel")
+	resolver := waitForResolver(t, 0)
+	requireNoError(t, syscall.Kill(resolver, syscall.SIGSTOP))
+	resumeResolver := func() { _ = syscall.Kill(resolver, syscall.SIGCONT) }
+	// The tunnel sends the second state only after the resolver process has acknowledged the first.
+	for index, name := range []string{"first", "second"} {
+		// The process stays paused unless the tunnel waits for it, which it does for up to 3 s.
+		timer := time.AfterFunc(2*time.Second, resumeResolver)
+		s.applyManifest(fmt.Sprintf(`{"kind": "Service", "name": %q, "attributes": ["warehouse"], "addresses": ["%[1]s.example"]}`, name)).requireExit(0)
+		s.waitForLog("tunnel", fmt.Sprintf("service_count=%d", 4+index))
+		timer.Stop()
+	}
+	tunnel.Kill()
+	resumeResolver()
+	waitForAnswer(t, server, "www.example.", "192.0.2.80")
+	if ip, err := queryAddress(server, "second.example."); err == nil {
+		t.Errorf("the covered name has address=%s, expected none", ip)
+	}
+}
+
 func TestHungResolverDoesNotKeepTunnelFromStarting(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

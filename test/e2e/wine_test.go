@@ -33,6 +33,34 @@ func requireCommand(t *testing.T, arguments ...string) {
 	}
 }
 
+// checkPortTableAcrossAccounts runs relayTests under this account and under a second one, which gets a copy of prefix.
+// Wine maps an access list to the file's mode, so the kernel enforces it.
+func checkPortTableAcrossAccounts(t *testing.T, prefix, relayTests string) {
+	if os.Geteuid() != 0 {
+		t.Skip("a second account needs root")
+	}
+	// The parent of t.TempDir is private.
+	directory, err := os.MkdirTemp("", "holdfast-wine")
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	requireCommand(t, "sh", "-ec", `cd "$0"; chmod 755 .; mkdir second; cp -a "$1" second/prefix; chown -R 65534 second; install "$2" relay.exe`, directory, prefix, relayTests)
+	secondAccount := []string{
+		"setpriv", "--reuid=65534", "--regid=65534", "--clear-groups",
+		"env", "--chdir", directory, "HOME=" + directory + "/second", "TMPDIR=" + directory + "/second", "WINEPREFIX=" + directory + "/second/prefix",
+	}
+	t.Cleanup(func() {
+		requireCommand(t, append(secondAccount, "sh", "-c", "wineserver --kill; wineserver --wait")...)
+	})
+	table := filepath.Join(directory, "ports")
+	runTest := func(account []string, name string) {
+		requireCommand(t, append(account, "wine", filepath.Join(directory, "relay.exe"), "-shared-table", "Z:"+table, "-test.run", "^"+name+"$")...)
+	}
+	runTest(nil, "TestFirstAccountClaimsMachinePort")
+	runTest(secondAccount, "TestSecondAccountClaimsOnlyFreeMachinePort")
+	requireNoError(t, os.Chmod(table, 0o644))
+	runTest(secondAccount, "TestSecondAccountClaimsNoPortOfDeniedTable")
+}
+
 func TestWindowsExecutable(t *testing.T) {
 	if !*shouldUseWine {
 		t.Skip("run `make test-wine`")
@@ -55,6 +83,7 @@ func TestWindowsExecutable(t *testing.T) {
 
 	requireCommand(t, "wine", fileTests)
 	requireCommand(t, "wine", relayTests, "-test.run", "OutsideLinux$")
+	t.Run("port table across accounts", func(t *testing.T) { checkPortTableAcrossAccounts(t, prefix, relayTests) })
 
 	c.applyManifest(`
 {"kind": "Identity", "name": "windows", "attributes": ["scanner"]}

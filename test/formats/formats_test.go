@@ -29,13 +29,14 @@ import (
 const firstIndexOfEpochOne = 1 << 40
 
 // fixtureTimes gives, for each directory in testdata, a time just after it was written,
-// when no certificate, token or request ID has expired. v0.1.0 wrote v0, v0.2.0 v1, v0.3.0 v2, v0.4.0 v3 and v0.4.1 v4.
+// when no certificate, token or request ID has expired. v0.1.0 wrote v0, v0.2.0 v1, v0.3.0 v2, v0.4.0 v3, v0.4.1 v4 and v0.5.0 v5.
 var fixtureTimes = map[string]time.Time{
 	"v0": time.Date(2027, time.January, 10, 3, 25, 0, 0, time.UTC),
 	"v1": time.Date(2027, time.January, 8, 6, 50, 0, 0, time.UTC),
 	"v2": time.Date(2027, time.January, 8, 14, 0, 0, 0, time.UTC),
 	"v3": time.Date(2027, time.January, 8, 21, 40, 0, 0, time.UTC),
 	"v4": time.Date(2027, time.January, 9, 23, 30, 0, 0, time.UTC),
+	"v5": time.Date(2027, time.January, 10, 13, 15, 0, 0, time.UTC),
 }
 
 // fixtureClock is a machine that booted at bootTime, whatever today's date is.
@@ -72,10 +73,14 @@ func copyDirectory(t *testing.T, name string, now time.Time) fixture {
 	return f
 }
 
-func runOnEveryFixture(t *testing.T, check func(fixture)) {
+func runOnEveryFixture(t *testing.T, check func(fixture)) { runOnFixturesFrom(t, "v0", check) }
+
+func runOnFixturesFrom(t *testing.T, firstVersion string, check func(fixture)) {
 	t.Parallel()
 	for version := range fixtureTimes {
-		t.Run(version, func(t *testing.T) { check(copyFixture(t, version)) })
+		if version >= firstVersion {
+			t.Run(version, func(t *testing.T) { check(copyFixture(t, version)) })
+		}
 	}
 }
 

@@ -58,25 +58,28 @@ func (f fixture) waitForBlock(options apiclient.Options, name string) {
 }
 
 func TestPendingBlockInBackupIsCommitted(t *testing.T) {
-	f := copyFixture(t, "v2")
-	f.waitForBlock(f.startController(f.restoreBackup("backup-with-block")), "scanner")
+	runOnFixturesFrom(t, "v2", func(f fixture) {
+		f.waitForBlock(f.startController(f.restoreBackup("backup-with-block")), "scanner")
+	})
 }
 
 func TestPendingBlockInDataDirectoryIsCommitted(t *testing.T) {
-	f := copyFixture(t, "v2")
-	if err := os.Rename(f.resolvePath("blocks.json"), f.resolvePath("c1/data/blocks.json")); err != nil {
-		t.Fatal(err)
-	}
-	f.waitForBlock(f.startController(f.loadControllerConfig()), "scanner")
+	runOnFixturesFrom(t, "v2", func(f fixture) {
+		if err := os.Rename(f.resolvePath("blocks.json"), f.resolvePath("c1/data/blocks.json")); err != nil {
+			f.Fatal(err)
+		}
+		f.waitForBlock(f.startController(f.loadControllerConfig()), "scanner")
+	})
 }
 
 func TestPendingKeyYieldsTheEnrolledKey(t *testing.T) {
-	f := copyFixture(t, "v2")
-	token := strings.TrimSpace(string(f.readFile("enrollment-token")))
-	enrollment := apiclient.Enrollment{Token: token, Name: "interrupted", IdentityFile: f.resolvePath("interrupted.pem")}
-	if !enrollment.IsInterrupted() {
-		t.Error("interrupted.pem.pending does not yield the key of interrupted.pem")
-	}
+	runOnFixturesFrom(t, "v2", func(f fixture) {
+		token := strings.TrimSpace(string(f.readFile("enrollment-token")))
+		enrollment := apiclient.Enrollment{Token: token, Name: "interrupted", IdentityFile: f.resolvePath("interrupted.pem")}
+		if !enrollment.IsInterrupted() {
+			f.Error("interrupted.pem.pending does not yield the key of interrupted.pem")
+		}
+	})
 }
 
 // The file is a literal, because the tokens of a real login expire by the wall clock.

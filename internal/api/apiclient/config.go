@@ -23,13 +23,13 @@ func NewRequestID() string { return rand.Text() }
 // call with the same request ID, or call ResolveRequest.
 func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
 	request = &apiv1.ApplyRequest{
-		RequestId: request.RequestId, Transaction: request.Transaction, DryRun: request.DryRun,
+		RequestId: request.RequestId, Transaction: request.Transaction, DryRun: request.DryRun, ContentHash: request.ContentHash,
 		MinIndex: max(request.MinIndex, c.Index()),
 	}
 	apicodec.ExcludeOlderControllers(request)
 	// A request that is never sent has a known outcome, whatever the network does.
 	if err := apicodec.CheckRequestSize(int64(request.SizeVT()), apicodec.MaxApplyRequestSize); err != nil {
-		return nil, c.reportUnsettled(request.RequestId, time.Time{}, err)
+		return nil, c.ReportUnsent(request.RequestId, err)
 	}
 	attempt := func(ctx context.Context, e *endpoint) (*apiv1.ApplyResponse, error) {
 		ctx, call := connect.NewClientContext(ctx)
@@ -63,6 +63,11 @@ func (c *Client) reportUnsettled(requestID string, sentAt time.Time, err error) 
 		c.state.addUnknown(requestID, sentAt)
 		return apierror.New(apierror.OutcomeUnknown, "request_id=%s: %s", requestID, decodeAnswer(err).Message)
 	}
+	return c.ReportUnsent(requestID, err)
+}
+
+// ReportUnsent returns err, the failure of an attempt that entered no log, or OUTCOME_UNKNOWN if an earlier attempt of requestID may apply.
+func (c *Client) ReportUnsent(requestID string, err error) error {
 	if c.state.isUnknown(requestID) {
 		return apierror.New(apierror.OutcomeUnknown, "request_id=%s: an earlier attempt may still apply, and this one failed: %v", requestID, err)
 	}

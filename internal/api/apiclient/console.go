@@ -105,7 +105,7 @@ func (c *Client) DescribeRouter(ctx context.Context, request *apiv1.DescribeRout
 
 // Search finds identities, services and routers by name or attribute.
 func (c *Client) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
-	request = &apiv1.SearchRequest{Query: request.Query, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
+	request = &apiv1.SearchRequest{Query: request.Query, Flag: request.Flag, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
 	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.SearchResponse, error) {
 		return e.console.Search(ctx, request)
 	})

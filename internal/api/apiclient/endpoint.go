@@ -67,6 +67,7 @@ type endpoint struct {
 	device  apiv1connect.DeviceServiceClient
 	cluster apiv1connect.ClusterServiceClient
 	console apiv1connect.ConsoleServiceClient
+	editor  apiv1connect.EditorServiceClient
 }
 
 type probeAnswer struct {
@@ -106,6 +107,7 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 	e.device = apiv1connect.NewDeviceServiceClient(httpClient, baseURL)
 	e.cluster = apiv1connect.NewClusterServiceClient(httpClient, baseURL)
 	e.console = apiv1connect.NewConsoleServiceClient(httpClient, baseURL)
+	e.editor = apiv1connect.NewEditorServiceClient(httpClient, baseURL)
 	return e
 }
 

@@ -42,13 +42,18 @@ func ExcludeOlderControllers(request *apiv1.ApplyRequest) {
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, findFieldNumber(request, "transaction"), protowire.BytesType), guardCount))
 }
 
-// BuildFallbackRequest returns request without has_fixed_attributes if err is the refusal of that field by
-// a controller of v0.4.1, which gives every put that meaning. Otherwise it returns nil.
+// BuildFallbackRequest returns request without has_fixed_attributes, content_hash and has_narrow_condition if err is the refusal of one by
+// a controller of v0.4.1, which gives every put the meaning of the first. Otherwise it returns nil.
 func BuildFallbackRequest(request *apiv1.ApplyRequest, err error) *apiv1.ApplyRequest {
-	if !isUnknownFieldError(err, &apiv1.Object{}, "has_fixed_attributes") {
+	if !isUnknownFieldError(err, &apiv1.Object{}, "has_fixed_attributes") && !isUnknownFieldError(err, request, "content_hash") &&
+		!isUnknownFieldError(err, &apiv1.Transaction{}, "has_narrow_condition") {
 		return nil
 	}
 	fallback := request.CloneVT()
+	fallback.ContentHash = 0
+	if fallback.Transaction != nil {
+		fallback.Transaction.HasNarrowCondition = false
+	}
 	for _, object := range fallback.GetTransaction().GetPuts() {
 		object.HasFixedAttributes = false
 	}

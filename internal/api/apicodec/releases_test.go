@@ -62,6 +62,27 @@ func TestFallbackRequestLacksOnlyTheFieldThatThePreviousReleaseRefuses(t *testin
 	}
 }
 
+func TestFallbackRequestLacksContentHash(t *testing.T) {
+	for _, message := range []string{"unknown field number 5 in ApplyRequest", "unknown field number 17 in Object"} {
+		if fallback := BuildFallbackRequest(&apiv1.ApplyRequest{RequestId: "1", ContentHash: 7}, errors.New(message)); !proto.Equal(fallback, &apiv1.ApplyRequest{RequestId: "1"}) {
+			t.Errorf("error=%q: fallback = %v, expected only request_id", message, fallback)
+		}
+	}
+}
+
+func TestFallbackRequestLacksNarrowConditionAndKeepsItsHash(t *testing.T) {
+	request := &apiv1.ApplyRequest{Transaction: &apiv1.Transaction{ExpectedIndex: 7, HasNarrowCondition: true}}
+	fallback := BuildFallbackRequest(request, errors.New("unknown field number 15 in Transaction"))
+	if !proto.Equal(fallback.GetTransaction(), &apiv1.Transaction{ExpectedIndex: 7}) {
+		t.Fatalf("fallback = %v, expected only expected_index", fallback)
+	}
+	expected, requestError := HashTransaction(request.Transaction)
+	actual, fallbackError := HashTransaction(fallback.Transaction)
+	if err := errors.Join(requestError, fallbackError); err != nil || actual != expected {
+		t.Errorf("hash=%x error=%v, expected hash=%x", actual, err, expected)
+	}
+}
+
 func TestRefusalOfVoterPlacementNamesTheOlderController(t *testing.T) {
 	refusal := errors.New("unmarshal message: unknown field number 9 in ClusterSettings")
 	if err := ExplainOlderController(refusal, "10.0.3.1:7443"); !errors.Is(err, apierror.Conflict) || !strings.Contains(err.Error(), "10.0.3.1:7443 runs v0.4.1") {

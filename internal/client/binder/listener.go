@@ -232,6 +232,18 @@ func (l *Listener) updateRouters(now clock.Instant) {
 	l.endpoint.SetRouters(now, routers)
 }
 
+// LacksLeasedController implements endpoint.ListenerOutput.
+func (l *Listener) LacksLeasedController() bool {
+	hasRouter := false
+	for _, b := range l.bindings.Values() {
+		if b.isBound && protocol.HasLeasedController(b.attachment.Welcome()) {
+			return false
+		}
+		hasRouter = hasRouter || b.isBound
+	}
+	return hasRouter
+}
+
 // failStart ends a listener that has not yet been bound, if err is final.
 func (l *Listener) failStart(now clock.Instant, err error) {
 	if l.state == listenerStarting && failure.IsFinal(err, now.Sub(l.changedAt)) {

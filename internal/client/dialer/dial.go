@@ -33,8 +33,6 @@ type DialRequest struct {
 	Service string
 	// Host is the name of the one identity that may accept the stream. It is set if and only if Service is addressable.
 	Host string
-	// IsHostFolded says that Host is from a DNS name, and so has lost its case.
-	IsHostFolded bool
 	// Network is "tcp" or "udp".
 	Network     string
 	Destination string
@@ -325,9 +323,6 @@ func (d *dial) takeChannel(now clock.Instant, listener *offeredListener) (*Chann
 	t := d.target
 	dialer := t.dialer
 	err := t.verifyListener(now, listener)
-	if err == nil {
-		err = d.checkCaseVariant(listener.statement)
-	}
 	if err != nil {
 		return nil, err
 	}

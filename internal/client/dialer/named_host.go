@@ -6,7 +6,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // A dial that names a host opens only to a listener whose signed statement has that name. So no router can give it another.
@@ -75,15 +74,6 @@ func (t *target) failOpensIfOffline(now clock.Instant, err error) {
 			c.stream.Fail(now, err)
 		}
 	}
-}
-
-// checkCaseVariant refuses the listener of statement if the dial's name may mean another identity.
-func (d *dial) checkCaseVariant(statement *wirev1.ListenerStatement) error {
-	if !d.IsHostFolded || statement.HostCaseVariant == "" {
-		return nil
-	}
-	return apierror.New(apierror.InvalidArgument, "hosts %q and %q of service %q differ only in case, which DNS ignores: use --host, or delete one of the identities",
-		d.Host, statement.HostCaseVariant, d.Service)
 }
 
 // needsNewLocation reports whether the dial should end its open, and ask where its named host is now.

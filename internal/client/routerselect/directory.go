@@ -248,7 +248,12 @@ func (d *directory) reportMissingRouters(s *Selector, now clock.Instant, err err
 		s.roams.Fail(now, d.fetchedAt, explainMissing(s.pinned))
 	}
 	if len(s.routers) == 0 {
-		s.err = explainMissing(s.config.Routers...)
+		cause := explainMissing(s.config.Routers...)
+		// A call with no deadline, such as a host's bind, retries and never returns this error.
+		if s.err == nil || s.err.Error() != cause.Error() {
+			s.Logger.Warn("no router is available", "error", cause)
+		}
+		s.err = cause
 		s.config.HandleEvent(now, RoutersFailed{RequestedAt: d.fetchedAt, Err: s.err, HasNoRouter: true})
 	}
 }

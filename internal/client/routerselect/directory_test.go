@@ -1,6 +1,7 @@
 package routerselect
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,7 +14,7 @@ import (
 )
 
 func TestStaleControllerErasesNoRelayedAddress(t *testing.T) {
-	environment := reconcile.Environment{Clock: clock.System{}, Timers: new(clock.Queue), Random: rand.New(rand.NewPCG(1, 1))}
+	environment := reconcile.Environment{Logger: slog.New(slog.DiscardHandler), Clock: clock.System{}, Timers: new(clock.Queue), Random: rand.New(rand.NewPCG(1, 1))}
 	device := identity.New(&pki.Credentials{Controllers: []string{"old:1"}}, 0, func(*pki.Credentials) {})
 	s := New(reconcile.NewLoop(environment, func(clock.Instant) {}), device, Config{HandleEvent: func(clock.Instant, Event) {}})
 	s.Start()

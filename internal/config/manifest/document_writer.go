@@ -4,41 +4,59 @@ import (
 	"bytes"
 	"io"
 
+	"github.com/wirrin-logistics/holdfast/internal/system/textfile"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// documentStart begins each document of WriteDocuments, and occurs nowhere else.
-const documentStart = "---\nkind:"
+// Most prefixes of a YAML stream are valid YAML, so two comment lines delimit an export.
+// No other line of it starts with either marker, because a value's line breaks are escaped.
+const (
+	beginMarker = "# BEGIN holdfast export v1"
+	endMarker   = "# END holdfast export v1"
+	beginLine   = beginMarker + ". Keep the END line below, without which this file is refused as truncated.\n"
+)
 
-// DocumentWriter is WriteDocuments for several calls. Until Close its output ends with a document that has no kind,
-// so that `apply --prune` refuses what an export has written before it failed or was killed.
+// DocumentWriter writes an export as YAML. Parse refuses its output until Close has succeeded.
 type DocumentWriter struct {
-	Writer io.Writer
-	// pending holds the rest of the last document.
-	pending bytes.Buffer
+	Writer     io.Writer
+	hasStarted bool
 }
 
 // WriteObjects writes the next objects.
 func (w *DocumentWriter) WriteObjects(objects []*apiv1.Object) error {
-	if len(objects) == 0 {
+	if !w.hasStarted {
+		if _, err := io.WriteString(w.Writer, beginLine); err != nil {
+			return err
+		}
+		w.hasStarted = true
+	}
+	return writeDocuments(w.Writer, objects)
+}
+
+// Close marks the export as complete.
+func (w *DocumentWriter) Close() error {
+	_, err := io.WriteString(w.Writer, endMarker+"\n")
+	return err
+}
+
+// checkExportComplete refuses a file that ends within its first beginMarker, or has one without an endMarker of its own.
+func checkExportComplete(file *textfile.File) error {
+	line, beginLineNumber := 0, 0
+	if len(file.Text) > 0 && bytes.HasPrefix([]byte(beginMarker), file.Text) {
+		beginLineNumber = 1
+	}
+	for text := range bytes.Lines(file.Text) {
+		if line++; bytes.HasPrefix(text, []byte(endMarker)) {
+			beginLineNumber = 0
+		} else if bytes.HasPrefix(text, []byte(beginMarker)) {
+			if beginLineNumber != 0 {
+				break
+			}
+			beginLineNumber = line
+		}
+	}
+	if beginLineNumber == 0 {
 		return nil
 	}
-	if err := WriteDocuments(&w.pending, objects); err != nil {
-		return err
-	}
-	_, err := w.Writer.Write(w.pending.Next(bytes.LastIndex(w.pending.Bytes(), []byte(documentStart)) + len(documentStart)))
-	return err
-}
-
-// Close completes the last document.
-func (w *DocumentWriter) Close() error {
-	_, err := w.pending.WriteTo(w.Writer)
-	return err
-}
-
-// Abort names the failure in place of the last document's kind.
-func (w *DocumentWriter) Abort() {
-	if w.pending.Len() > 0 {
-		_, _ = io.WriteString(w.Writer, " the export has failed, and is incomplete\n")
-	}
+	return file.NewError(beginLineNumber, "the export is truncated: it lacks its last line, %q; export again, or delete line %d if you have shortened the file on purpose", endMarker, beginLineNumber)
 }

@@ -34,9 +34,9 @@ func isAmbiguous(text string) bool {
 	return startsLikeNumber || slices.ContainsFunc(ambiguousWords, func(word string) bool { return strings.EqualFold(text, word) })
 }
 
-// WriteDocuments writes the objects that a Selection has chosen as YAML documents that Parse accepts.
+// writeDocuments writes the objects that a Selection has chosen as YAML documents that Parse accepts.
 // Each starts with "---", so the outputs of several calls may be concatenated.
-func WriteDocuments(writer io.Writer, objects []*apiv1.Object) error {
+func writeDocuments(writer io.Writer, objects []*apiv1.Object) error {
 	texts, err := encodeInParallel(objects, func(document *yaml.Node) ([]byte, error) {
 		if text, isPlain := appendPlainDocument([]byte("---\n"), document); isPlain {
 			return text, nil
@@ -51,7 +51,7 @@ func WriteDocuments(writer io.Writer, objects []*apiv1.Object) error {
 	return err
 }
 
-// EncodeValues returns the documents of WriteDocuments as JSON.
+// EncodeValues returns the documents of writeDocuments as JSON.
 func EncodeValues(objects []*apiv1.Object) ([]json.RawMessage, error) {
 	return encodeInParallel(objects, func(document *yaml.Node) (json.RawMessage, error) {
 		var fields map[string]any

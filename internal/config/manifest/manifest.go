@@ -28,6 +28,9 @@ const (
 // ErrNoObject is in the chain of the error for a file that holds only comments or empty documents.
 var ErrNoObject = errors.New("the file defines no object")
 
+// ErrEmptyFile is ErrNoObject for a file with no text, which a failed export may have left.
+var ErrEmptyFile = fmt.Errorf("%w: it is empty, as after a failed export", ErrNoObject)
+
 // Parse returns the transaction that puts the objects of a YAML or JSON file and
 // checks its assertions. Errors are INVALID_ARGUMENT and start with FILE:LINE.
 // It may exceed the limits of a transaction, and then needs a Reduction.
@@ -37,7 +40,10 @@ func Parse(fileName string, data []byte) (*apiv1.Transaction, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := file.CheckCharacters(); err != nil {
+	if len(file.Text) == 0 {
+		return nil, fmt.Errorf("%w: %s: %w", apierror.InvalidArgument, file.FormatSource(1), ErrEmptyFile)
+	}
+	if err := cmp.Or(checkExportComplete(file), file.CheckCharacters()); err != nil {
 		return nil, err
 	}
 	// Every object spells its kind, so this refuses most oversized files unparsed.

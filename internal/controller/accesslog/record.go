@@ -38,6 +38,7 @@ const (
 	identityField = 11
 	serviceField  = 12
 	routerField   = 13
+	circuitField  = 14
 	hostField     = 16
 )
 
@@ -83,7 +84,7 @@ func (r Record) Decode() (*apiv1.AuditEvent, error) {
 }
 
 // scan calls visitSubject with each name that the event mentions.
-func (r Record) scan(visitSubject func(name []byte)) (timeMs int64, eventType []byte) {
+func (r Record) scan(visitSubject func(name []byte)) (timeMs int64, eventType, circuit []byte) {
 	for rest := r[recordHeaderSize:]; len(rest) > 0; {
 		number, wireType, tagSize := protowire.ConsumeTag(rest)
 		if tagSize < 0 {
@@ -105,6 +106,8 @@ func (r Record) scan(visitSubject func(name []byte)) (timeMs int64, eventType []
 			timeMs = int64(value)
 		case number == typeField:
 			eventType = text
+		case number == circuitField:
+			circuit = text
 		case number == targetField && string(eventType) == TypeWrite:
 			for _, name := range bytes.FieldsFunc(text, isSeparator) {
 				visitSubject(name)
@@ -113,7 +116,7 @@ func (r Record) scan(visitSubject func(name []byte)) (timeMs int64, eventType []
 			visitSubject(getSubjectKey(text))
 		}
 	}
-	return timeMs, eventType
+	return timeMs, eventType, circuit
 }
 
 func isSeparator(character rune) bool {
@@ -125,6 +128,8 @@ type Filter struct {
 	Types     []string
 	Subject   string
 	MinTimeMs int64
+	// Circuits holds circuit IDs.
+	Circuits map[string]bool
 	// AfterSequence is exclusive. MaxSequence is inclusive, and no bound if 0.
 	AfterSequence, MaxSequence uint64
 	// Unless BeforeTimeMs is 0, a record must precede this pair, ordered by time and then by sequence.
@@ -139,7 +144,8 @@ func (f *Filter) Match(record Record) (timeMs int64, isMatch bool) {
 		return 0, false
 	}
 	hasSubject := f.Subject == ""
-	timeMs, eventType := record.scan(func(name []byte) { hasSubject = hasSubject || f.isSubject(name) })
+	timeMs, eventType, circuit := record.scan(func(name []byte) { hasSubject = hasSubject || f.isSubject(name) })
+	hasSubject = hasSubject && (len(f.Circuits) == 0 || f.Circuits[string(circuit)])
 	hasType := len(f.Types) == 0 || slices.ContainsFunc(f.Types, func(name string) bool { return name == string(eventType) })
 	isBefore := f.BeforeTimeMs == 0 || timeMs < f.BeforeTimeMs || timeMs == f.BeforeTimeMs && sequence < f.BeforeSequence
 	return timeMs, isBefore && timeMs >= f.MinTimeMs && (hasSubject && hasType || string(eventType) == TypeDropped)

@@ -109,7 +109,7 @@ type openSegment struct {
 func (s *openSegment) add(records []byte) {
 	s.records = append(s.records, records...)
 	for record := range SplitRecords(records) {
-		timeMs, eventType := record.scan(func(name []byte) { s.bloom.add(xxhash.Sum64(name)) })
+		timeMs, eventType, _ := record.scan(func(name []byte) { s.bloom.add(xxhash.Sum64(name)) })
 		s.bloom.add(xxhash.Sum64(eventType) ^ typeSalt)
 		if s.summary.RecordCount == 0 || timeMs < s.summary.MinTimeMs {
 			s.summary.MinTimeMs = timeMs

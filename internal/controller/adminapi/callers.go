@@ -18,6 +18,8 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
+const droppedEventsGap = "events of this period may be missing: `holdfast audit --type dropped --no-follow` says why"
+
 // ListCallers implements ConsoleService. A circuit that is open throughout the period has no event in it,
 // so the search also reads the ends that follow the period, the circuits that were lost with their routers, and those that are still open.
 func (s *Server) ListCallers(ctx context.Context, request *apiv1.ListCallersRequest) (*apiv1.ListCallersResponse, error) {
@@ -51,7 +53,7 @@ func (s *Server) ListCallers(ctx context.Context, request *apiv1.ListCallersRequ
 		CallerCount: uint32(len(search.newest)), SpanningCircuitCount: search.spanningCount, SpanningCircuits: search.spanning,
 	}
 	if search.isIncomplete {
-		response.Gaps = append(response.Gaps, "events of this period may be missing: `holdfast audit --type dropped --no-follow` says why")
+		response.Gaps = append(response.Gaps, droppedEventsGap)
 	}
 	limit := min(cmp.Or(request.Limit, apicodec.DefaultCallerLimit), apicodec.MaxCallerLimit, response.CallerCount)
 	for _, name := range slices.Sorted(maps.Keys(search.newest))[:limit] {

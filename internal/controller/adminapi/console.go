@@ -11,7 +11,7 @@ import (
 )
 
 func (s *Server) newConsoleHandler() http.Handler {
-	return checkBeforeBody(console.NewHandler(s, s.GetStatus), func(request *http.Request) error {
+	return checkBeforeBody(console.NewHandler(s, s.GetStatus, s.PredictLoss), func(request *http.Request) error {
 		_, err := s.authorizeAdmin(request.Context(), lease.ClusterStatus)
 		return err
 	})

@@ -105,7 +105,7 @@ func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current
 		return nil, err
 	}
 	// A retry has a later expiry in its transaction, so the request identifies the content.
-	contentHash, err := hashContent(request)
+	contentHash, err := apicodec.HashContent(request)
 	if err != nil {
 		return nil, err
 	}

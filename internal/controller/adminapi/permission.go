@@ -63,12 +63,17 @@ var rules = map[string]rule{
 	console.Path: {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceGetHistoryProcedure:       {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceGetNetworkProcedure:       {store.PermissionRead, onBoth},
+	apiv1connect.ConsoleServiceGetLoadProcedure:          {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceListCallersProcedure:      {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceDescribeIdentityProcedure: {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceDescribeServiceProcedure:  {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceDescribeRouterProcedure:   {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceListEventsProcedure:       {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceSearchProcedure:           {store.PermissionRead, onNetwork},
+
+	apiv1connect.EditorServiceFindObjectsProcedure: {store.PermissionRead, onNetwork},
+	apiv1connect.EditorServiceGetDocumentProcedure: {store.PermissionRead, onNetwork},
+	apiv1connect.EditorServicePreviewEditProcedure: {store.PermissionAdminister, onNetwork},
 
 	apiv1connect.DeviceServiceEnrollProcedure:           {store.PermissionNone, onNetwork},
 	apiv1connect.DeviceServiceLoginProcedure:            {store.PermissionNone, onNetwork},

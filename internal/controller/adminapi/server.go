@@ -85,11 +85,13 @@ func (s *Server) newRoutes() *http.ServeMux {
 	mountService(apiv1connect.NewDeviceServiceHandler(s, options))
 	mountService(apiv1connect.NewClusterServiceHandler(s, options))
 	mountService(apiv1connect.NewConsoleServiceHandler(s, options))
+	mountService(apiv1connect.NewEditorServiceHandler(s, options))
 	mountService(apiv1connect.NewLocalServiceHandler(s, options))
 	mux.Handle(console.Path, s.limitConcurrency(limitBody(s.newConsoleHandler(), maxRequestSize)))
 
 	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
 	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, checkBeforeBody(limitBody(encodeRefusals(applyHandler), maxApplyRequestSize), s.authorizeApplyBody))
+	mux.Handle(apiv1connect.EditorServicePreviewEditProcedure, s.newPreviewHandler())
 	sharePath, shareHandler := apiv1connect.NewBlockServiceHandler(s, s.buildOptions(maxShareRequestSize))
 	mux.Handle(sharePath, checkBeforeBody(limitBody(encodeRefusals(shareHandler), maxShareRequestSize), s.authorizeController))
 

@@ -61,6 +61,10 @@ func (s *Server) commitRequest(ctx context.Context, requestID string, transactio
 }
 
 func (s *Server) proposeTransaction(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
+	// Before Revision3 the log may have a v0.4.1 member, which lacks this field.
+	if transaction.HasNarrowCondition && s.Store.Current().ActiveRevision() < store.Revision3 {
+		transaction.HasNarrowCondition = false
+	}
 	command, err := store.EncodeCommand(transaction)
 	if err != nil {
 		return nil, err
@@ -83,7 +87,7 @@ func (s *Server) proposeTransaction(ctx context.Context, requestID string, trans
 		command = store.EncodeValidCommand(transaction)
 	}
 	if transaction.ExpectedIndex != 0 {
-		expectedIndex, err := s.Store.Current().RestateCondition(transaction.ExpectedIndex)
+		expectedIndex, err := s.Store.Current().RestateCondition(transaction)
 		if conflict, isRefused := errors.AsType[*apierror.Error](err); isRefused {
 			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
 		}
@@ -220,9 +224,13 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err := checkSecretLifetimes(request.Transaction, s.readState().status.ClusterTime); err != nil {
 		return nil, err
 	}
-	contentHash, err := hashTransaction(request.Transaction)
+	contentHash, err := apicodec.HashTransaction(request.Transaction)
 	if err != nil {
 		return nil, err
+	}
+	// Before Revision3 a retry may reach a v0.4.1 member, which compares the hash of the transaction.
+	if request.ContentHash != 0 && s.Store.Current().ActiveRevision() >= store.Revision3 {
+		contentHash = request.ContentHash
 	}
 	// This follows the hash, so that a retry at a v0.4.1 member has the same content.
 	apicodec.DecodeKeyReplacements(request.Transaction, readAccess(ctx).header)
@@ -246,12 +254,18 @@ func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest
 	if conflict := checkExpectedEpoch(request.Transaction.ExpectedIndex, snapshot.Index()); conflict != nil {
 		return nil, conflict.WithIndex(snapshot.Index())
 	}
-	request.Transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
 	apicodec.DecodeKeyReplacements(request.Transaction, readAccess(ctx).header)
-	preview, result, err := snapshot.DryRunPrepared(request.Transaction)
+	_, response, err := s.simulateTransaction(ctx, snapshot, request.Transaction)
+	return response, err
+}
+
+// simulateTransaction returns the state that transaction would make of snapshot, and the response of a dry run.
+func (s *Server) simulateTransaction(ctx context.Context, snapshot *store.Snapshot, transaction *apiv1.Transaction) (*store.Snapshot, *apiv1.ApplyResponse, error) {
+	transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
+	preview, result, err := snapshot.DryRunPrepared(transaction)
 	if err != nil {
 		// The client would take the index of the simulated write for a committed one.
-		return nil, replaceIndex(err, snapshot.Index())
+		return nil, nil, replaceIndex(err, snapshot.Index())
 	}
 	response := &apiv1.ApplyResponse{Index: snapshot.Index(), Result: result}
 	if len(result.Changes) == 0 {
@@ -259,7 +273,7 @@ func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest
 	} else {
 		response.Warnings = s.ties.ListWarnings(ctx, preview, true)
 	}
-	return response, nil
+	return preview, response, nil
 }
 
 // ResolveRequest implements ConfigService.

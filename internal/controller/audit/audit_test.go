@@ -283,6 +283,7 @@ func BenchmarkAccessLog(b *testing.B) {
 	for name, filter := range map[string]*apiv1.AuditFilter{
 		"device": {Subject: "scanner-123456"}, "device_10_minutes": {Subject: "scanner-123456", SinceMs: 600_000}, "device_newest": {Subject: "scanner-123456", Limit: 50},
 		"absent": {Subject: "absent"}, "service_minute": {Subject: "service-0007", SinceMs: 60_000}, "service": {Subject: "service-0007"}, "denials": {Types: []string{TypeDenial}},
+		"circuits_minute": {Types: []string{TypeCircuit}, SinceMs: 60_000},
 	} {
 		b.Run(name, func(b *testing.B) {
 			startedAt := time.Now()
@@ -290,6 +291,18 @@ func BenchmarkAccessLog(b *testing.B) {
 			b.ReportMetric(float64(time.Since(startedAt).Nanoseconds()), "ns/op")
 			b.ReportMetric(float64(len(events)), "events")
 		})
+	}
+}
+
+func TestFilterSelectsCircuitsByID(t *testing.T) {
+	log, report := startLog(t, vfs.NewMem(), "log", 1<<20), &wirev1.CircuitReport{}
+	for sequence := range uint64(3) {
+		report.Ended = append(report.Ended, &wirev1.EndedCircuit{Circuit: &wirev1.CircuitRecord{Sequence: sequence + 1}})
+	}
+	log.RecordCircuits(store.Empty(), 1, 1, report)
+	id := ids.Circuit{Ingress: 1, Incarnation: 1, Sequence: 2}.String()
+	if found := runQuery(t, log.NewQuery(&apiv1.AuditFilter{Circuits: []string{id, "absent"}}, 0, nil)); len(found) != 1 || found[0].Circuit != id {
+		t.Errorf("events = %v, expected only circuit %s", found, id)
 	}
 }
 

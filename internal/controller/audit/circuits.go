@@ -97,7 +97,8 @@ func (l *Log) RecordLostCircuits(snapshot *store.Snapshot, circuits []circuit.In
 	l.publish(encoder.records, l.accessWriter)
 }
 
-const reasonReset = "RESET"
+// ReasonReset is the reason of a circuit that one of its ends has reset.
+const ReasonReset = "RESET"
 
 // isOpen is false for a circuit that is only delegated or rerouted.
 func isOpen(record *wirev1.CircuitRecord) bool { return record.SourceAddress != "" }
@@ -112,7 +113,7 @@ func (e *circuitEncoder) appendEnd(ended *wirev1.EndedCircuit) {
 		e.event.Reason = ReasonClosed
 	case apiv1.ErrorCode_ERROR_CODE_INTERNAL:
 		// That is the code of an end's reset, whose cause is outside the network.
-		e.event.Reason = reasonReset
+		e.event.Reason = ReasonReset
 	default:
 		e.event.Reason = apierror.Code(ended.Reason).Error()
 	}

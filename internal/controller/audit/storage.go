@@ -155,7 +155,19 @@ func CheckFilter(filter *apiv1.AuditFilter) error {
 		return apierror.New(apierror.InvalidArgument, "since_ms=%d must not be negative, limit=%d must not exceed %d, and type_count=%d must not exceed %d",
 			filter.SinceMs, filter.Limit, maxLimit, len(filter.Types), len(Types))
 	}
+	if count := len(filter.GetCircuits()); count > maxLimit {
+		return apierror.New(apierror.InvalidArgument, "circuit_count=%d must not exceed %d", count, maxLimit)
+	}
 	return nil
+}
+
+// newContentFilter converts the fields of filter that do not concern time.
+func newContentFilter(filter *apiv1.AuditFilter) accesslog.Filter {
+	circuits := map[string]bool{}
+	for _, id := range filter.GetCircuits() {
+		circuits[id] = true
+	}
+	return accesslog.Filter{Types: filter.GetTypes(), Subject: filter.GetSubject(), Circuits: circuits}
 }
 
 // Query is a search of the stored events.
@@ -168,8 +180,8 @@ type Query struct {
 // NewQuery selects the events that filter, which may be nil, matches, after afterSequence and up to the
 // start of subscription. If that is nil, the query ends at the newest event.
 func (l *Log) NewQuery(filter *apiv1.AuditFilter, afterSequence uint64, subscription *Subscription) *Query {
-	query := &Query{log: l, limit: int(filter.GetLimit())}
-	query.filter = accesslog.Filter{Types: filter.GetTypes(), Subject: filter.GetSubject(), AfterSequence: afterSequence, MinTimeMs: filter.GetFromMs()}
+	query := &Query{log: l, filter: newContentFilter(filter), limit: int(filter.GetLimit())}
+	query.filter.AfterSequence, query.filter.MinTimeMs = afterSequence, filter.GetFromMs()
 	if before := filter.GetBefore(); before != nil {
 		query.filter.BeforeTimeMs, query.filter.BeforeSequence = before.TimeMs, before.Sequence
 		if l.controller < before.Controller {

@@ -32,7 +32,7 @@ func (l *Log) Subscribe(filter *apiv1.AuditFilter) (*Subscription, error) {
 		return nil, apierror.New(apierror.Overloaded, "the audit stream has its limit of %d subscribers", maxSubscribers)
 	}
 	subscription := &Subscription{
-		log: l, filter: accesslog.Filter{Types: filter.GetTypes(), Subject: filter.GetSubject()},
+		log: l, filter: newContentFilter(filter),
 		queue: newQueue(subscriptionCapacity), sequence: l.sequence,
 	}
 	l.subscriptions = append(l.subscriptions, subscription)

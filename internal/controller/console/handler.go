@@ -30,7 +30,10 @@ var staticFiles embed.FS
 
 // NewHandler serves the page and its data. Each data route takes its request
 // message as JSON in the query parameter "request". No route has an effect.
-func NewHandler(service apiv1connect.ConsoleServiceHandler, getStatus func(context.Context, *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error)) http.Handler {
+func NewHandler(service apiv1connect.ConsoleServiceHandler,
+	getStatus func(context.Context, *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error),
+	predictLoss func(context.Context, *apiv1.PredictLossRequest) (*apiv1.PredictLossResponse, error),
+) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+Path+"data/status", newDataHandler(getStatus))
 	mux.Handle("GET "+Path+"data/history", newDataHandler(service.GetHistory))
@@ -39,8 +42,10 @@ func NewHandler(service apiv1connect.ConsoleServiceHandler, getStatus func(conte
 	mux.Handle("GET "+Path+"data/identity", newDataHandler(service.DescribeIdentity))
 	mux.Handle("GET "+Path+"data/service", newDataHandler(service.DescribeService))
 	mux.Handle("GET "+Path+"data/router", newDataHandler(service.DescribeRouter))
-	mux.Handle("GET "+Path+"data/events", newDataHandler(service.ListEvents))
+	mux.Handle("GET "+Path+"data/events", newDataHandler(eventLister(service.ListEvents).listWithLaterEvents))
 	mux.Handle("GET "+Path+"data/callers", newDataHandler(service.ListCallers))
+	mux.Handle("GET "+Path+"data/load", newDataHandler(service.GetLoad))
+	mux.Handle("GET "+Path+"data/what-if", newDataHandler(predictLoss))
 	mux.HandleFunc("GET "+Path+"{$}", serveFile)
 	mux.HandleFunc("GET "+Path+"{file}", serveFile)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -87,7 +92,10 @@ type messagePointer[Message any] interface {
 func newDataHandler[Request any, Pointer messagePointer[Request], Response proto.Message](call func(context.Context, Pointer) (Response, error)) http.HandlerFunc {
 	answer := func(request *http.Request) ([]byte, error) {
 		message := Pointer(new(Request))
-		if encoded := request.URL.Query().Get("request"); encoded != "" {
+		if err := request.ParseForm(); err != nil {
+			return nil, apierror.New(apierror.InvalidArgument, "the parameters are invalid: %.256v", err)
+		}
+		if encoded := request.Form.Get("request"); encoded != "" {
 			if err := protojson.Unmarshal([]byte(encoded), message); err != nil {
 				return nil, apierror.New(apierror.InvalidArgument, "parameter request is invalid: %.256v", err)
 			}

@@ -48,7 +48,7 @@ func SummarizeNetwork(view *diagnosis.View, offsets map[string]uint32) *apiv1.Ne
 			unenrolled = append(unenrolled, router.Name)
 			continue
 		}
-		addRouter(summary.Regions[regionIndexes[router.Region]], router, view.Routers[id].DeviceCount)
+		addRouter(summary.Regions[regionIndexes[router.Region]], router, view.Routers[id])
 		if router.Health != apiv1.RouterHealth_ROUTER_HEALTH_ONLINE {
 			faulty = append(faulty, router)
 		}
@@ -60,6 +60,11 @@ func SummarizeNetwork(view *diagnosis.View, offsets map[string]uint32) *apiv1.Ne
 	summary.FaultyRouters, summary.FaultyRouterCount = selectPage(faulty, offsets["faultyRouters"])
 	summary.UnenrolledRouters, summary.UnenrolledRouterCount = selectPage(unenrolled, offsets["unenrolledRouters"])
 	addServices(summary, view, offsets)
+	var avoidances []*diagnosis.Avoidance
+	avoidances, summary.AvoidedNodeCount = selectPage(view.ListAvoidances(), offsets["avoidedNodes"])
+	for _, avoided := range avoidances {
+		summary.AvoidedNodes = append(summary.AvoidedNodes, view.DescribeAvoidedNode(avoided))
+	}
 	summary.Verdict = diagnosis.JudgeNetwork(summary)
 	return summary
 }
@@ -135,8 +140,9 @@ func findSlowestLink(view *diagnosis.View) *apiv1.LinkStatus {
 	return view.DescribeLink(slowest)
 }
 
-func addRouter(region *apiv1.RegionSummary, router *apiv1.RouterSummary, deviceCount uint32) {
-	region.DeviceCount += deviceCount
+func addRouter(region *apiv1.RegionSummary, router *apiv1.RouterSummary, status routing.RouterStatus) {
+	region.DeviceCount += status.DeviceCount
+	region.CircuitCount += status.IngressCircuitCount
 	switch {
 	case router.Transit:
 		region.TransitRouters = append(region.TransitRouters, router)
@@ -151,23 +157,34 @@ func addRouter(region *apiv1.RegionSummary, router *apiv1.RouterSummary, deviceC
 
 func addServices(summary *apiv1.NetworkSummary, view *diagnosis.View, offsets map[string]uint32) {
 	byState := map[apiv1.ServiceState][]string{}
+	var degraded []string
 	for service := range view.Snapshot.Services() {
 		state := view.ReadServiceState(ids.Service(service.Id))
 		byState[state] = append(byState[state], service.Name)
 		if view.IsUnconfirmed(ids.Service(service.Id)) {
 			summary.UnconfirmedServiceCount++
 		}
+		if view.IsDegraded(ids.Service(service.Id)) {
+			degraded = append(degraded, service.Name)
+		}
 	}
 	summary.UnhostedServices, summary.UnhostedServiceCount = selectPage(byState[apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED], offsets["unhostedServices"])
-	var offline []string
-	offline, summary.OfflineServiceCount = selectPage(byState[apiv1.ServiceState_SERVICE_STATE_OFFLINE], offsets["offlineServices"])
-	for _, name := range offline {
+	summary.OfflineServices, summary.OfflineServiceCount = describeFaultyServices(view, byState[apiv1.ServiceState_SERVICE_STATE_OFFLINE], offsets["offlineServices"])
+	summary.DegradedServices, summary.DegradedServiceCount = describeFaultyServices(view, degraded, offsets["degradedServices"])
+}
+
+// describeFaultyServices returns the page of names that starts at offset, and the number of all.
+func describeFaultyServices(view *diagnosis.View, names []string, offset uint32) (services []*apiv1.OfflineService, totalCount uint32) {
+	names, totalCount = selectPage(names, offset)
+	for _, name := range names {
 		id := ids.Service(view.Snapshot.ServiceByName(name).Id)
 		counts := view.CountHosts(id)
-		summary.OfflineServices = append(summary.OfflineServices, &apiv1.OfflineService{
-			Name: name, TerminatorCount: uint32(counts.Terminators), HostCount: uint32(counts.Total), Hosts: view.DescribeHosts(id, 0, maxSummaryHostCount),
+		services = append(services, &apiv1.OfflineService{
+			Name: name, TerminatorCount: uint32(counts.Terminators), HostCount: uint32(counts.Total), OnlineHostCount: uint32(counts.Reachable),
+			Hosts: view.DescribeHosts(id, 0, maxSummaryHostCount),
 		})
 	}
+	return services, totalCount
 }
 
 // selectPage returns up to pageLength items from offset on, and the number of all.

@@ -17,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 func buildSnapshot(t testing.TB, bodies ...proto.Message) *store.Snapshot {
@@ -119,6 +120,31 @@ func TestSummarizeNetwork(t *testing.T) {
 	}
 	if !proto.Equal(actual, expected) {
 		t.Errorf("summary = %v\nexpected  %v", actual, expected)
+	}
+}
+
+func TestSummaryListsDegradedServicesAndAvoidedNodes(t *testing.T) {
+	bodies := []proto.Message{newRouter(1, "edge", "east", false), &apiv1.Service{Id: 1, Name: "wms"}, &apiv1.Service{Id: 2, Name: "maintained"}}
+	network := fakeNetwork{routers: []routing.RouterStatus{{ID: 1, Alive: true, Connected: true, IngressCircuitCount: 7, Avoidances: []*wirev1.Avoidance{
+		{Kind: wirev1.AvoidedKind_AVOIDED_KIND_ROUTER, Id: 1, Reason: wirev1.AvoidanceReason_AVOIDANCE_REASON_STALLS, AgeMs: 1, DelayMs: 60},
+	}}}}
+	for index, service := range []string{"wms", "maintained"} {
+		bodies = append(bodies, &apiv1.Terminator{Name: service + "-up", Service: service, Router: "edge", Target: "a:1"},
+			&apiv1.Terminator{Name: service + "-down", Service: service, Router: "edge", Target: "b:1", Disabled: service == "maintained"})
+		network.terminators = append(network.terminators, routing.TerminatorStatus{Service: ids.Service(index + 1), Router: 1, Instance: service + "-up", Online: true, Allowed: true})
+	}
+	summary := SummarizeNetwork(newView(buildSnapshot(t, bodies...), network), nil)
+	if verdict := summary.Verdict; verdict.Severity != apiv1.Severity_SEVERITY_WARNING || verdict.Headline != "Devices can connect, but a host of 1 service is down" {
+		t.Errorf("verdict = %v, expected a warning of one service", verdict)
+	}
+	if services := summary.DegradedServices; len(services) != 1 || services[0].OnlineHostCount != 1 || services[0].Hosts[0].Name != "wms-down" {
+		t.Errorf("degraded_services = %v, expected wms with one online host, and wms-down first", services)
+	}
+	expected := &apiv1.AvoidedNode{
+		Kind: "router", Name: "edge", Cause: "its process stalls", NextStep: "check its processors and its CPU quota", AgeMs: 1, DelayMs: 60, Reporters: []string{"edge"}, ReporterCount: 1,
+	}
+	if summary.AvoidedNodeCount != 1 || !proto.Equal(summary.AvoidedNodes[0], expected) || summary.Regions[0].CircuitCount != 7 {
+		t.Errorf("avoided_nodes = %v and regions = %v, expected %v and circuit_count=7", summary.AvoidedNodes, summary.Regions, expected)
 	}
 }
 

@@ -6,105 +6,123 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-)
-
-const (
-	maxQuerySize = 256
-	maxTermCount = 8
 )
 
 // Search scans the configuration. It keeps no index, which every write would have to
 // update; journal/console.md has the measurements.
 func Search(view *diagnosis.View, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
-	snapshot, query := view.Snapshot, request.Query
-	terms := strings.Fields(strings.ToLower(query))
-	if len(query) > maxQuerySize || len(terms) > maxTermCount {
-		return nil, apierror.New(apierror.InvalidArgument, "query has %d bytes and %d terms, expected at most %d bytes and %d terms",
-			len(query), len(terms), maxQuerySize, maxTermCount)
+	snapshot := view.Snapshot
+	terms, err := parseQuery(request.Query)
+	if err != nil {
+		return nil, err
 	}
-	found := &matcher{terms: terms, offsets: request.Offsets}
+	if request.Flag != "" && !slices.Contains(listKnownFlags(), request.Flag) {
+		return nil, apierror.New(apierror.InvalidArgument, "flag=%.64q is unknown, expected one of: %s", request.Flag, strings.Join(listKnownFlags(), ", "))
+	}
+	found := &matcher{view: view, request: request, terms: terms}
 	for identity := range snapshot.IdentitiesAfter("") {
-		found.addIfMatching(identity.Name, identity.Attributes, nil)
+		if matchesTerms(terms, identity.Name, identity.Attributes, nil) && found.hasFlag(func() []string { return found.listIdentityFlags(&identity) }) {
+			found.addName(identity.Name)
+		}
 	}
-	identities := found.takeGroup(apiv1.Kind_KIND_IDENTITY)
-	for _, match := range identities.Matches {
-		identity, _ := snapshot.IdentityByName(match.Name)
-		match.Attributes = identity.Attributes
-		device := view.ReadDevice(&identity)
-		setFlags(match, map[string]bool{
-			"admin": identity.Admin, "blocked": identity.Blocked || view.State.Blocks.Contains(identity.ID), "not enrolled": !identity.Enrolled,
-			"offline": !device.IsOnline && device.LastSeenMs != 0, "never seen": identity.Enrolled && device.LastSeenMs == 0,
-		})
-	}
+	identities := found.takeGroup(apiv1.Kind_KIND_IDENTITY, func(name string) (attributes, flags []string) {
+		identity, _ := snapshot.IdentityByName(name)
+		return identity.Attributes, found.listIdentityFlags(&identity)
+	})
 
 	for service := range snapshot.Services() {
-		found.addIfMatching(service.Name, service.Attributes, service.Addresses)
+		if matchesTerms(terms, service.Name, service.Attributes, service.Addresses) && found.hasFlag(func() []string { return found.listServiceFlags(service) }) {
+			found.addName(service.Name)
+		}
 	}
-	services := found.takeGroup(apiv1.Kind_KIND_SERVICE)
-	for _, match := range services.Matches {
-		service := snapshot.ServiceByName(match.Name)
-		match.Attributes = service.Attributes
-		state := view.ReadServiceState(ids.Service(service.Id))
-		setFlags(match, map[string]bool{
-			"offline": state == apiv1.ServiceState_SERVICE_STATE_OFFLINE, "never hosted": state == apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED,
-		})
-	}
+	services := found.takeGroup(apiv1.Kind_KIND_SERVICE, func(name string) (attributes, flags []string) {
+		service := snapshot.ServiceByName(name)
+		return service.Attributes, found.listServiceFlags(service)
+	})
 
 	for router := range snapshot.Routers() {
-		found.addIfMatching(router.Name, router.Attributes, []string{router.Region})
+		if matchesTerms(terms, router.Name, router.Attributes, []string{router.Region}) && found.hasFlag(func() []string { return found.listRouterFlags(router) }) {
+			found.addName(router.Name)
+		}
 	}
-	routers := found.takeGroup(apiv1.Kind_KIND_ROUTER)
-	for _, match := range routers.Matches {
-		router := snapshot.RouterByName(match.Name)
-		match.Attributes = router.Attributes
-		summary := view.Topology().Routers[ids.Router(router.Id)]
-		setFlags(match, map[string]bool{
-			"transit": router.Transit, "draining": router.GetDraining(), summary.State: summary.Health != apiv1.RouterHealth_ROUTER_HEALTH_ONLINE,
-		})
-	}
+	routers := found.takeGroup(apiv1.Kind_KIND_ROUTER, func(name string) (attributes, flags []string) {
+		router := snapshot.RouterByName(name)
+		return router.Attributes, found.listRouterFlags(router)
+	})
 	return &apiv1.SearchResponse{Index: snapshot.Index(), Groups: []*apiv1.SearchGroup{identities, services, routers}}, nil
 }
 
 // matcher collects the matches of one kind at a time.
 type matcher struct {
+	view    *diagnosis.View
+	request *apiv1.SearchRequest
 	terms   []string
-	offsets map[string]uint32
-	// byLength holds the matching names by their length. Shorter names come first, so that an exact name is not hidden by the names that contain it.
-	byLength [][]string
+	names   []string
 }
 
-// addIfMatching must be called in name order. keywords are matched like attributes.
-func (m *matcher) addIfMatching(name string, attributes, keywords []string) {
-	for _, term := range m.terms {
-		containsTerm := func(text string) bool { return len(text) >= len(term) && strings.Contains(strings.ToLower(text), term) }
-		if !containsTerm(name) && !slices.ContainsFunc(attributes, containsTerm) && !slices.ContainsFunc(keywords, containsTerm) {
-			return
-		}
+// hasFlag calls listFlags only if the request has a flag.
+func (m *matcher) hasFlag(listFlags func() []string) bool {
+	return m.request.Flag == "" || slices.Contains(listFlags(), m.request.Flag)
+}
+
+// addName must be called in name order. An exact name comes first, so that the names that contain it do not hide it.
+func (m *matcher) addName(name string) {
+	if len(m.terms) == 1 && strings.EqualFold(name, m.terms[0]) {
+		m.names = slices.Insert(m.names, 0, name)
+	} else {
+		m.names = append(m.names, name)
 	}
-	for len(m.byLength) <= len(name) {
-		m.byLength = append(m.byLength, nil)
-	}
-	m.byLength[len(name)] = append(m.byLength[len(name)], name)
 }
 
 // takeGroup returns the requested page of the matches, and forgets them.
-func (m *matcher) takeGroup(kind apiv1.Kind) *apiv1.SearchGroup {
-	names, count := selectPage(slices.Concat(m.byLength...), m.offsets[kind.String()])
-	m.byLength = nil
+func (m *matcher) takeGroup(kind apiv1.Kind, describe func(name string) (attributes, flags []string)) *apiv1.SearchGroup {
+	names, count := selectPage(m.names, m.request.Offsets[kind.String()])
+	m.names = nil
 	group := &apiv1.SearchGroup{Kind: kind, MatchCount: count}
 	for _, name := range names {
-		group.Matches = append(group.Matches, &apiv1.SearchMatch{Name: name})
+		attributes, flags := describe(name)
+		group.Matches = append(group.Matches, &apiv1.SearchMatch{Name: name, Attributes: attributes, Flags: flags})
 	}
 	return group
 }
 
-func setFlags(match *apiv1.SearchMatch, flags map[string]bool) {
-	for flag, isSet := range flags {
-		if isSet {
-			match.Flags = append(match.Flags, flag)
+func listKnownFlags() []string {
+	routerFaults := slices.DeleteFunc(diagnosis.ListRouterStates(), func(state string) bool { return state == "online" })
+	return append(routerFaults, "admin", "blocked", "draining", "never hosted", "never seen", "transit")
+}
+
+func (m *matcher) listIdentityFlags(identity *store.Identity) []string {
+	device := m.view.ReadDevice(identity)
+	return listSetFlags(
+		flag{"admin", identity.Admin}, flag{"blocked", identity.Blocked || m.view.State.Blocks.Contains(identity.ID)},
+		flag{"never seen", identity.Enrolled && device.LastSeenMs == 0}, flag{"not enrolled", !identity.Enrolled}, flag{"offline", !device.IsOnline && device.LastSeenMs != 0})
+}
+
+func (m *matcher) listServiceFlags(service *apiv1.Service) []string {
+	id := ids.Service(service.Id)
+	state := m.view.ReadServiceState(id)
+	return listSetFlags(flag{"degraded", m.view.IsDegraded(id)},
+		flag{"never hosted", state == apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED}, flag{"offline", state == apiv1.ServiceState_SERVICE_STATE_OFFLINE})
+}
+
+func (m *matcher) listRouterFlags(router *apiv1.Router) []string {
+	summary := m.view.Topology().Routers[ids.Router(router.Id)]
+	return listSetFlags(flag{"draining", router.GetDraining()}, flag{summary.State, summary.Health != apiv1.RouterHealth_ROUTER_HEALTH_ONLINE}, flag{"transit", router.Transit})
+}
+
+type flag struct {
+	name  string
+	isSet bool
+}
+
+func listSetFlags(flags ...flag) (names []string) {
+	for _, each := range flags {
+		if each.isSet {
+			names = append(names, each.name)
 		}
 	}
-	slices.Sort(match.Flags)
+	return names
 }

@@ -32,7 +32,7 @@ func TestSearch(t *testing.T) {
 		routers: []routing.RouterStatus{{ID: 10, Alive: true, Connected: true}}, terminators: []routing.TerminatorStatus{{Service: 2, Host: 1 << 20, Router: 10, Online: true, Allowed: true}},
 	}
 	for query, expected := range map[string][]string{
-		"DOCK":         {"printer[not enrolled]", "Dock-Scanner[blocked,not enrolled]", "dock-api[never hosted]", "edge-dock[not enrolled]"},
+		"DOCK":         {"Dock-Scanner[blocked,not enrolled]", "printer[not enrolled]", "dock-api[never hosted]", "edge-dock[not enrolled]"},
 		"east":         {"gate[offline]"},
 		"stock.ex":     {"wms[]"},
 		" site-1 ann ": {"Dock-Scanner[blocked,not enrolled]"},
@@ -52,9 +52,14 @@ func TestSearch(t *testing.T) {
 	}
 }
 
-func TestSearchPagesThroughAllMatchesShortestFirst(t *testing.T) {
+func TestSearchPagesThroughAllMatchesInNameOrder(t *testing.T) {
 	const matchCount = 450
 	view := newView(buildSnapshot(t, listScanners(matchCount)...), fakeNetwork{})
+	var expectedNames []string
+	for number := range matchCount {
+		expectedNames = append(expectedNames, fmt.Sprintf("scanner-%d", number+1))
+	}
+	slices.Sort(expectedNames)
 	for _, query := range []string{"scanner", ""} {
 		var listedCount uint32
 		for range matchCount/pageLength + 2 {
@@ -67,11 +72,34 @@ func TestSearchPagesThroughAllMatchesShortestFirst(t *testing.T) {
 				t.Fatalf("query=%q offset=%d: %d of %d matches are listed", query, listedCount, len(group.Matches), group.MatchCount)
 			}
 			for _, match := range group.Matches {
-				if listedCount++; match.Name != fmt.Sprintf("scanner-%d", listedCount) {
+				if listedCount++; match.Name != expectedNames[listedCount-1] {
 					t.Fatalf("query=%q: match %d = %q", query, listedCount, match.Name)
 				}
 			}
 		}
+	}
+}
+
+func TestSearchPutsExactNameFirstAndFiltersByFlag(t *testing.T) {
+	view := newView(buildSnapshot(t,
+		&apiv1.Identity{Id: 1, Name: "a-gate"}, &apiv1.Identity{Id: 2, Name: "gate"}, &apiv1.Identity{Id: 3, Name: "gate-2"},
+		&apiv1.Service{Id: 1, Name: "gate-api"}, newRouter(9, "gate-router", "east", false)), fakeNetwork{})
+	for flag, expected := range map[string][]string{
+		"": {"gate", "a-gate", "gate-2", "gate-api", "gate-router"}, "blocked": {"a-gate"}, "never hosted": {"gate-api"}, "offline": {"gate-router"}, "draining": nil,
+	} {
+		response, err := Search(view, &apiv1.SearchRequest{Query: "Gate", Flag: flag})
+		var actual []string
+		for _, group := range response.GetGroups() {
+			for _, match := range group.Matches {
+				actual = append(actual, match.Name)
+			}
+		}
+		if err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("flag=%q: matches = %q, error = %v, expected %q", flag, actual, err, expected)
+		}
+	}
+	if _, err := Search(view, &apiv1.SearchRequest{Flag: "stolen"}); !errors.Is(err, apierror.InvalidArgument) {
+		t.Errorf("flag=stolen: error = %v, expected INVALID_ARGUMENT", err)
 	}
 }
 
@@ -85,10 +113,10 @@ func TestSearchRefusesInvalidQuery(t *testing.T) {
 
 func BenchmarkSearch(b *testing.B) {
 	snapshot := buildSnapshot(b, listScanners(300_000)...)
-	for _, query := range []string{"scanner-123456", "scanner", "handheld site-12", "absent"} {
-		b.Run(query, func(b *testing.B) {
+	for _, request := range []*apiv1.SearchRequest{{Query: "scanner-123456"}, {Query: "scanner"}, {Query: "handheld site-12"}, {Query: "absent"}, {Flag: "offline"}} {
+		b.Run(request.Query+request.Flag, func(b *testing.B) {
 			for b.Loop() {
-				if _, err := Search(newView(snapshot, fakeNetwork{}), &apiv1.SearchRequest{Query: query}); err != nil {
+				if _, err := Search(newView(snapshot, fakeNetwork{}), request); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -93,6 +94,9 @@ func (s *State) CheckHost(id ids.Service, host string) error {
 	case host != "" && !service.Addressable:
 		return s.NewError(apierror.InvalidArgument, "service %q is not addressable, so a dial cannot name host %.256q", service.Name, host)
 	case host != "" && s.Snapshot.FindHost(id, host) == 0:
+		if err := address.CheckHostIdentity(host); err != nil {
+			return s.NewError(apierror.NotFound, "%v", err)
+		}
 		return s.NewError(apierror.NotFound, "host %.256q of service %q is unknown: no identity with that name may bind it", host, service.Name)
 	}
 	return nil

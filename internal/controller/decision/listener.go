@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -60,17 +61,15 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 	}
 	last := listener.statement.Load()
 	statement, err := a.renewStatement(state, last, service, func(key token.SigningKey, expiryMs int64) []byte {
-		var hostName, caseVariant string
+		var hostName string
 		if service.Addressable {
 			hostName = state.Snapshot.FormatIdentityName(listener.Host)
-			caseVariant = state.Snapshot.FindCaseVariant(listener.Service, hostName)
 		}
 		return token.Encode(token.SignListenerStatement(key, a.clusterID, &wirev1.ListenerStatement{
 			ServiceId:        service.Id,
 			ServiceName:      service.Name,
 			HostId:           uint32(listener.Host),
 			HostName:         hostName,
-			HostCaseVariant:  caseVariant,
 			RouterId:         uint32(listener.Router),
 			Binding:          uint64(listener.Binding),
 			HandshakeKey:     []byte(listener.HandshakeKey),
@@ -113,6 +112,11 @@ func (a *Authority) AuthorizeBind(state *State, egress ids.Router, request *wire
 	access := Access{Host: host, Egress: egress, Service: state.findService(request.Service)}
 	if err := state.Authorize(&access, request.Service); err != nil {
 		return nil, err
+	}
+	if state.Snapshot.Service(access.Service).GetAddressable() {
+		if err := address.CheckHostIdentity(identity.Name); err != nil {
+			return nil, state.NewError(apierror.InvalidArgument, "%v", err)
+		}
 	}
 	statement, err := a.SignListener(state, &Listener{ListenerClaim: ListenerClaim{
 		Service:      access.Service,

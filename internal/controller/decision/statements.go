@@ -112,18 +112,40 @@ func (s *State) computeCurrentAtMs() int64 {
 	}
 }
 
-// SignUnlistedAttributes returns the identity's statement if it may have lost an attribute that neither the store lists
-// nor the router has heard of, and otherwise nil. The router had heard changes up to heardIndex, and holds an allow from allowedIndex.
-func (a *Authority) SignUnlistedAttributes(state *State, id ids.Identity, heardIndex, allowedIndex uint64) []byte {
-	if heardIndex == 0 || allowedIndex == 0 || max(heardIndex, allowedIndex) >= state.Snapshot.UnlistedLossIndex() {
+// RouterHistory tells which edits a router may have missed.
+type RouterHistory struct {
+	// HeardIndex is the index up to which it had heard of changes, and ConnectedIndex the controller's when it connected.
+	HeardIndex, ConnectedIndex uint64
+}
+
+// SignMissedAttributes returns the identity's statement if the router may have missed the loss of an attribute, and otherwise nil.
+// A stream outlasts its token, so that has no time limit. The router holds an allow from allowedIndex.
+func (a *Authority) SignMissedAttributes(state *State, id ids.Identity, router RouterHistory, allowedIndex uint64) []byte {
+	lossIndex := state.Snapshot.AttributeLossIndex(id)
+	if wasMissed := router.HeardIndex < lossIndex && lossIndex <= router.ConnectedIndex; !wasMissed {
+		// A store that was loaded from a snapshot lists no earlier loss.
+		if lossIndex = state.Snapshot.UnlistedLossIndex(); allowedIndex == 0 || max(router.HeardIndex, allowedIndex) >= lossIndex {
+			return nil
+		}
+	}
+	if router.HeardIndex == 0 {
 		return nil
 	}
+	return a.signLoss(state, id, lossIndex)
+}
+
+// SignLostAttributes returns the identity's statement if it may ever have lost an attribute, and otherwise nil.
+func (a *Authority) SignLostAttributes(state *State, id ids.Identity) []byte {
+	return a.signLoss(state, id, max(state.Snapshot.AttributeLossIndex(id), state.Snapshot.UnlistedLossIndex()))
+}
+
+func (a *Authority) signLoss(state *State, id ids.Identity, lossIndex uint64) []byte {
 	identity, exists := state.Snapshot.Identity(id)
 	signer, err := a.readSigner(state.Snapshot)
-	if !exists || err != nil {
+	if lossIndex == 0 || !exists || err != nil {
 		return nil
 	}
-	return a.encodeAttributes(state, signer.key, &identity, state.Snapshot.UnlistedLossIndex())
+	return a.encodeAttributes(state, signer.key, &identity, lossIndex)
 }
 
 // recordUnlistedLoss compares a verified token with its identity, because a store that was loaded from a snapshot lists no earlier loss.

@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"fmt"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -30,10 +31,10 @@ func judgeAddressableService(hostCount int) *apiv1.Verdict {
 	return &apiv1.Verdict{Severity: good, Headline: "Addressable, with " + formatCount(hostCount, "bound host")}
 }
 
-// checkNamedHost replaces checkHosts and checkPath if the service is addressable or name is not empty. isFolded says that name has lost its case.
-func (e *explainer) checkNamedHost(name string, isFolded bool) {
+// checkNamedHost replaces checkHosts and checkPath if the service is addressable or name is not empty.
+func (e *explainer) checkNamedHost(name string) {
 	identity, exists := e.Snapshot.IdentityByName(name)
-	variant := e.Snapshot.FindCaseVariant(e.service, name)
+	nameError := address.CheckHostIdentity(name)
 	switch count := e.countBoundHosts(e.service); {
 	case !e.isAddressable(e.service):
 		e.fail("terminator", "not_addressable", fmt.Sprintf("the service is not addressable, so a dial cannot name host %.256q", name),
@@ -42,11 +43,10 @@ func (e *explainer) checkNamedHost(name string, isFolded bool) {
 		e.fail("terminator", "never_hosted", "the service is addressable, and no host is bound", bindHostStep)
 	case name == "":
 		e.pass("terminator", fmt.Sprintf("the service is addressable, with %s: each dial must name one, and --host checks it", formatCount(count, "bound host")))
-	case isFolded && variant != "":
-		e.fail("terminator", "ambiguous_host", fmt.Sprintf("identity %q may bind the service, and DNS cannot tell its name from %q", variant, name),
-			"Name the host with --host, or give each host a lower-case name of its own.")
 	case !exists:
 		e.fail("terminator", "unknown_host", fmt.Sprintf("identity %.256q does not exist", name), unknownNameStep)
+	case nameError != nil:
+		e.fail("terminator", "invalid_host_name", nameError.Error(), "Enroll the host as an identity with a lower-case name.")
 	default:
 		e.hostName, e.namedHost, e.hosts = name, hostKey{service: e.service, identity: identity.ID}, nil
 		e.checkPath(e.checkHosts())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -106,6 +107,15 @@ func (v *View) ListAvoidances() []*Avoidance {
 		return cmp.Or(cmp.Compare(b.Age, a.Age), cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id), cmp.Compare(a.reason, b.reason))
 	})
 	return v.avoidances
+}
+
+// DescribeAvoidedNode has the content of describeAvoidance in separate fields.
+func (v *View) DescribeAvoidedNode(avoided *Avoidance) *apiv1.AvoidedNode {
+	reason, reporters := avoidanceReasons[avoided.reason], slices.Sorted(slices.Values(v.Snapshot.FormatRouterNames(avoided.reporters)))
+	return &apiv1.AvoidedNode{
+		Kind: avoided.Kind, Name: avoided.Name, Cause: reason.cause, NextStep: reason.nextStep, AgeMs: avoided.Age.Milliseconds(), DelayMs: uint32(avoided.Delay.Milliseconds()),
+		Reporters: reporters[:min(len(reporters), maxNamedCount)], ReporterCount: uint32(len(reporters)),
+	}
 }
 
 func (v *View) describeAvoidance(avoided *Avoidance) string {

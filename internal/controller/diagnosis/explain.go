@@ -93,7 +93,7 @@ func (v *View) ExplainHost(identityName, target, hostName string) *apiv1.Explain
 		e.checkUplinks()
 		e.checkServices()
 	} else if name := cmp.Or(hostName, route.Identity); name != "" || v.isAddressable(e.service) {
-		e.checkNamedHost(name, hostName == "" && route.IsIdentityFolded)
+		e.checkNamedHost(name)
 	} else if tie == nil {
 		e.checkPath(e.checkHosts())
 	}
@@ -202,8 +202,13 @@ func (v *View) formatSiteStep(routers []ids.Router) string {
 	if incompatible := slices.DeleteFunc(slices.Clone(routers), isCompatible); len(incompatible) > 0 {
 		return fmt.Sprintf("Install the controllers' release on %s: `holdfast cluster status` shows their version.", v.formatRouters(incompatible))
 	}
-	return fmt.Sprintf("Check the power and the uplink of %s. %s lists the devices there.",
-		v.formatRouters(routers), advice.FormatCommand("get devices --router %s", v.Snapshot.FormatRouterName(routers[0])))
+	devicesCommand := advice.FormatCommand("get devices --router %s", v.Snapshot.FormatRouterName(routers[0]))
+	suspects := v.Topology().traceIsolation(routers)
+	if !slices.Contains(suspects, routers[0]) {
+		return fmt.Sprintf("Check the power and the uplink of %s, without which %s has no uplink. %s lists the devices that are cut off.",
+			v.formatRouters(suspects), v.formatRouters(routers[:1]), devicesCommand)
+	}
+	return fmt.Sprintf("Check the power and the uplink of %s. %s lists the devices there.", v.formatRouters(suspects), devicesCommand)
 }
 
 // isLostWithRouter reports whether device went offline together with its last router.

@@ -188,6 +188,26 @@ func (v *View) ReadServiceState(service ids.Service) apiv1.ServiceState {
 	return apiv1.ServiceState_SERVICE_STATE_OFFLINE
 }
 
+// IsDegraded reports whether service has a reachable host, and another that is down although the configuration lets it serve.
+func (v *View) IsDegraded(service ids.Service) bool {
+	hosts := v.listHosts(service)
+	return slices.ContainsFunc(hosts, v.isReachable) && slices.ContainsFunc(hosts, func(found *host) bool {
+		return !v.isReachable(found) && !found.isUnconfirmed() && v.isExpected(found)
+	})
+}
+
+// isExpected reports whether the configuration means a host to serve. With quorum every bind gets a record, so a host without one was deleted.
+func (v *View) isExpected(found *host) bool {
+	isDeleted := found.terminatorCount == 0 && v.State.Status.Quorum
+	return !isDeleted && !found.isDisabled && (found.terminator != nil || v.checkBind(found) == policy.NotDenied)
+}
+
+// checkBind requires a host that is an identity.
+func (v *View) checkBind(found *host) policy.Denial {
+	identity, _ := v.Snapshot.Identity(found.identity)
+	return v.State.Check(&decision.Access{Host: decision.NewParty(&identity), Service: found.service})
+}
+
 // HostCounts describes the hosts of one service. Reachable omits those of Online whose routers are cut off.
 type HostCounts struct{ Total, Online, Reachable, Terminators int }
 
@@ -269,7 +289,7 @@ func (v *View) judgeHost(found *host) (condition, nextStep string) {
 
 func (v *View) judgeIdentityHost(found *host) (condition, nextStep string) {
 	identity, _ := v.Snapshot.Identity(found.identity)
-	switch v.State.Check(&decision.Access{Host: decision.NewParty(&identity), Service: found.service}) {
+	switch v.checkBind(found) {
 	case policy.HostBlocked:
 		return "is blocked", formatUnblockStep(identity.Name)
 	case policy.HostUnknown:

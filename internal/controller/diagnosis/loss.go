@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -59,6 +60,7 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 			}
 		}
 		v.predictLoad(prediction, groups, core)
+		prediction.DisplacedSites = v.listDisplacedSites(groups, core)
 		response.Items = append(response.Items, prediction)
 	}
 	return response, nil
@@ -153,6 +155,27 @@ func (v *View) groupDevices() map[string]*deviceGroup {
 		groups[key].count++
 	}
 	return groups
+}
+
+func (v *View) listDisplacedSites(groups map[string]*deviceGroup, core map[ids.Router]bool) []*apiv1.DisplacedSite {
+	sites := map[ids.Router]*apiv1.DisplacedSite{}
+	for _, group := range groups {
+		if containsAny(core, group.routers) {
+			continue
+		}
+		isStranded := !containsAny(core, group.usable)
+		for _, router := range group.routers {
+			if sites[router] == nil {
+				sites[router] = &apiv1.DisplacedSite{Router: v.Snapshot.FormatRouterName(router)}
+			}
+			if sites[router].DisplacedDeviceCount += group.count; isStranded {
+				sites[router].StrandedDeviceCount += group.count
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(sites), func(a, b *apiv1.DisplacedSite) int {
+		return cmp.Or(cmp.Compare(b.StrandedDeviceCount, a.StrandedDeviceCount), cmp.Compare(b.DisplacedDeviceCount, a.DisplacedDeviceCount), cmp.Compare(a.Router, b.Router))
+	})
 }
 
 // predictLoad assumes equal machines. A displaced device takes its share of its routers' CPU use

@@ -39,6 +39,8 @@ func listMembers(regions ...string) (members []*apiv1.MemberStatus) {
 
 func TestPredictLoss(t *testing.T) {
 	type request = apiv1.PredictLossRequest
+	type sites = []*apiv1.DisplacedSite
+	walled := &apiv1.DisplacedSite{Router: "walled", DisplacedDeviceCount: 1, StrandedDeviceCount: 1}
 	for _, testCase := range []struct {
 		name     string
 		change   func(*fleet, []*apiv1.MemberStatus)
@@ -48,9 +50,11 @@ func TestPredictLoss(t *testing.T) {
 	}{
 		{"a data center", nil, &request{}, 2, &apiv1.LossPrediction{
 			Loss: "controllers and transit routers of east", CutOffRouters: []string{"walled"}, LostServices: []string{"printer"}, DisplacedDeviceCount: 1, StrandedDeviceCount: 1,
+			DisplacedSites: sites{walled},
 		}},
 		{"a whole region", nil, &request{}, 3, &apiv1.LossPrediction{
 			Loss: "all of east", LostServices: []string{"billing", "printer"}, DisplacedDeviceCount: 7, StrandedDeviceCount: 3, SaturatedRouters: []string{"shared-west"},
+			DisplacedSites: sites{{Router: "site", DisplacedDeviceCount: 2, StrandedDeviceCount: 2}, walled, {Router: "shared-east", DisplacedDeviceCount: 4}},
 		}},
 		{"a region with a minority", nil, &request{Regions: []string{"central"}}, 0, &apiv1.LossPrediction{Loss: "all of central", KeepsQuorum: true}},
 		{"a minority beside a dead controller", func(_ *fleet, members []*apiv1.MemberStatus) { members[0].Reachable = false },
@@ -61,6 +65,7 @@ func TestPredictLoss(t *testing.T) {
 			&request{Regions: []string{"central"}}, 0, &apiv1.LossPrediction{Loss: "all of central"}},
 		{"the last working uplink", func(f *fleet, _ []*apiv1.MemberStatus) { f.killRouter("east-2") }, &request{Routers: []string{"west-2"}}, 0, &apiv1.LossPrediction{
 			Loss: "router west-2", KeepsQuorum: true, CutOffRouters: []string{"shared-west"}, DisplacedDeviceCount: 8, SaturatedRouters: []string{"shared-east"},
+			DisplacedSites: sites{{Router: "shared-west", DisplacedDeviceCount: 8}},
 		}},
 		{"what is cut off already", func(f *fleet, _ []*apiv1.MemberStatus) { f.cutLinks("walled") },
 			&request{Routers: []string{"walled"}}, 0, &apiv1.LossPrediction{Loss: "router walled", KeepsQuorum: true}},

@@ -184,6 +184,38 @@ func (t *Topology) isIsolated(router ids.Router) bool {
 	return t.Routers[router].GetHealth() == apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED
 }
 
+// traceIsolation returns the routers whose repair would reconnect routers. An isolated router is at fault only if a working
+// transit router has lost its link to it. Otherwise its offline transit routers are, or those that isolate its transit routers.
+func (t *Topology) traceIsolation(routers []ids.Router) []ids.Router {
+	if !slices.ContainsFunc(routers, t.isIsolated) {
+		return routers
+	}
+	uplinks := map[ids.Router][]ids.Router{}
+	for _, link := range t.Links {
+		for _, ends := range [][2]ids.Router{{link.From, link.To}, {link.To, link.From}} {
+			if t.isIsolated(ends[0]) && t.Routers[ends[1]].Transit {
+				uplinks[ends[0]] = append(uplinks[ends[0]], ends[1])
+			}
+		}
+	}
+	var suspects []ids.Router
+	isVisited := map[ids.Router]bool{}
+	for queue := slices.Clone(routers); len(queue) > 0; queue = queue[1:] {
+		switch router := queue[0]; {
+		case isVisited[router]:
+		case len(uplinks[router]) == 0 || containsAny(t.core, uplinks[router]):
+			suspects = append(suspects, router)
+		default:
+			queue = append(queue, uplinks[router]...)
+		}
+		isVisited[queue[0]] = true
+	}
+	if len(suspects) == 0 {
+		return routers
+	}
+	return suspects
+}
+
 // areIsolated is false for no routers.
 func (t *Topology) areIsolated(routers []ids.Router) bool {
 	return len(routers) > 0 && !slices.ContainsFunc(routers, func(router ids.Router) bool { return !t.isIsolated(router) })

@@ -19,28 +19,28 @@ const (
 
 // causeHeadlines completes "Cannot connect: ".
 var causeHeadlines = map[string]string{
-	"unknown_identity": "no identity has that name",
-	"unknown_service":  "no service has that name or address",
-	"tied_services":    "several of its services cover that address equally",
-	"not_enrolled":     "it is not enrolled",
-	"blocked":          "it is blocked",
-	"no_policy":        "no policy allows it",
-	"no_router_policy": "no policy lets it use a router",
-	"forbidden_router": "no policy lets it use its router",
-	"site_cut_off":     "its site is cut off",
-	"offline":          "it is offline",
-	"no_controller":    "its router reaches no controller",
-	"login_refused":    "its login was refused",
-	"id_token":         "its user must log in",
-	"never_hosted":     "the service has never been hosted",
-	"unknown_host":     "no host of the service has that name",
-	"ambiguous_host":   "DNS ignores the case of the host's name",
-	"not_addressable":  "the service takes no name of a host",
-	"host_down":        "the host is down",
-	"wrong_protocol":   "the host serves another protocol",
-	"no_path":          "there is no path to the host",
-	"network_down":     "the routers are down",
-	"lease_expired":    "the controllers have been without quorum too long",
+	"unknown_identity":  "no identity has that name",
+	"unknown_service":   "no service has that name or address",
+	"tied_services":     "several of its services cover that address equally",
+	"not_enrolled":      "it is not enrolled",
+	"blocked":           "it is blocked",
+	"no_policy":         "no policy allows it",
+	"no_router_policy":  "no policy lets it use a router",
+	"forbidden_router":  "no policy lets it use its router",
+	"site_cut_off":      "its site is cut off",
+	"offline":           "it is offline",
+	"no_controller":     "its router reaches no controller",
+	"login_refused":     "its login was refused",
+	"id_token":          "its user must log in",
+	"never_hosted":      "the service has never been hosted",
+	"unknown_host":      "no host of the service has that name",
+	"invalid_host_name": "the host's name is not in the form that DNS gives it",
+	"not_addressable":   "the service takes no name of a host",
+	"host_down":         "the host is down",
+	"wrong_protocol":    "the host serves another protocol",
+	"no_path":           "there is no path to the host",
+	"network_down":      "the routers are down",
+	"lease_expired":     "the controllers have been without quorum too long",
 }
 
 // uncertainHeadlines has the causes under which a dial may work, although no controller has evidence of that.
@@ -123,7 +123,7 @@ func (v *View) JudgeRouter(id ids.Router) *apiv1.Verdict {
 		verdict.NextStep = fmt.Sprintf("An admin can create a token with %s, and run %s on the router's host.",
 			advice.FormatCommand("enrollment create --for %s", summary.Name), advice.FormatCommand("router init --token TOKEN --out DIR --address HOST:PORT"))
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED:
-		verdict.NextStep = "Check the site's uplink, and that the transit routers are running."
+		verdict.NextStep = v.formatSiteStep([]ids.Router{id})
 	case summary.State == silentState:
 		verdict.Severity, verdict.Detail, verdict.NextStep = warning, "controller "+v.controller+" has stopped hearing it, and its links may still work", silentRouterStep
 	case summary.State == IncompatibleState:
@@ -192,6 +192,10 @@ func JudgeNetwork(summary *apiv1.NetworkSummary) *apiv1.Verdict {
 	case summary.FaultyRouterCount > 0:
 		verdict.Headline += conjunction + formatCountIs(summary.FaultyRouterCount, "router") + " faulty"
 		verdict.NextStep = cmp.Or(verdict.NextStep, advice.FormatCommand("get routers")+" shows each router's state.")
+	case summary.DegradedServiceCount > 0:
+		verdict.Headline += conjunction + "a host of " + formatCount(int(summary.DegradedServiceCount), "service") + " is down"
+		verdict.NextStep = cmp.Or(verdict.NextStep, fmt.Sprintf("%s shows the hosts that are offline. If one is retired, an admin can remove it with %s.",
+			advice.FormatCommand("get terminators"), advice.FormatCommand("delete terminator NAME")))
 	default:
 		verdict.Severity = good
 	}

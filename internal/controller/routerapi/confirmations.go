@@ -59,7 +59,7 @@ func (c *Connection) confirmSession(state *decision.State, check *wirev1.Session
 	}
 	confirmation, err := c.gateway.ConfirmSession(state, c.id, check)
 	if err == nil && confirmation.AttributeStatement == nil {
-		confirmation.AttributeStatement = c.gateway.SignUnlistedAttributes(state, ids.Identity(check.Device.GetIdentityId()), c.hello.ChangesIndex, check.MinIndex)
+		confirmation.AttributeStatement = c.gateway.SignMissedAttributes(state, ids.Identity(check.Device.GetIdentityId()), c.history, check.MinIndex)
 	}
 	floor := c.gateway.computeIndexFloor(err, check.MinIndex, check.Token)
 	return confirmation, cmp.Or(decision.CheckIndex(state.Snapshot, floor), err)

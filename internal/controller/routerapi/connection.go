@@ -13,6 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -67,7 +68,8 @@ type Connection struct {
 	// hasStatedEpoch is guarded by ingress.mutex. Until it is set, the ingress's table may be of any age.
 	hasStatedEpoch bool
 
-	hello *wirev1.Hello
+	hello   *wirev1.Hello
+	history decision.RouterHistory
 	// released is closed by Release.
 	released chan struct{}
 
@@ -134,6 +136,7 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 	c := &Connection{
 		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID),
 		hello: hello, released: make(chan struct{}),
+		history:      decision.RouterHistory{HeardIndex: hello.ChangesIndex, ConnectedIndex: state.Snapshot.Index()},
 		changesIndex: hello.ChangesIndex, permissionsIndex: hello.ChangesIndex,
 		feed: feedSubscriber{heardIndex: hello.Feed.GetIndex()},
 	}

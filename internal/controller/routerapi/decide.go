@@ -112,12 +112,18 @@ func (c *Connection) checkAccesses(state *decision.State, message *wirev1.Router
 		if reply.AttributeStatements[access.IdentityId] != nil {
 			continue
 		}
-		heardIndex := c.hello.ChangesIndex
+		history := c.history
 		if access.ServiceId == 0 {
 			// An ingress asks because it has not heard of every change since the token.
-			heardIndex = access.Index
+			history.HeardIndex = access.Index
 		}
-		if statement := c.gateway.SignUnlistedAttributes(state, ids.Identity(access.IdentityId), heardIndex, access.Index); statement != nil {
+		var statement []byte
+		if id := ids.Identity(access.IdentityId); access.RequestsAttributes {
+			statement = c.gateway.SignLostAttributes(state, id)
+		} else {
+			statement = c.gateway.SignMissedAttributes(state, id, history, access.Index)
+		}
+		if statement != nil {
 			reply.AttributeStatements[access.IdentityId] = statement
 		}
 	}

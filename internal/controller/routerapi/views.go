@@ -67,6 +67,19 @@ func (g *Gateway) Circuits() iter.Seq[circuit.Info] {
 	}
 }
 
+// CountUsage counts the owned circuits of the ingresses that mayBeRunning selects.
+func (g *Gateway) CountUsage(mayBeRunning func(ids.Router, ids.Incarnation) bool) circuit.Usage {
+	usage := circuit.NewUsage()
+	for _, router := range g.listIngresses() {
+		router.mutex.Lock()
+		if mayBeRunning(router.id, router.table.Incarnation()) {
+			router.table.AddUsage(usage)
+		}
+		router.mutex.Unlock()
+	}
+	return usage
+}
+
 // IngressEpoch is the last ownership epoch that an incarnation of an ingress has stated.
 type IngressEpoch struct {
 	Router      ids.Router

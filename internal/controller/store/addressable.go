@@ -1,16 +1,49 @@
 package store
 
 import (
+	"cmp"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // Invariant: an addressable service has no Terminator and no TerminatorRecord, and exists only from Revision3 on.
+// Its name is one DNS label, and no other service has a name in that subdomain, whoever may dial it.
+
+const (
+	addressableCharacters = "abcdefghijklmnopqrstuvwxyz0123456789-_"
+	punycodePrefix        = "xn--"
+)
+
+func validateAddressable(service *apiv1.Service) error {
+	if !service.Addressable {
+		return nil
+	}
+	return cmp.Or(requireCondition(len(service.Addresses) == 0, "an addressable service takes no addresses: its hosts are HOST.SERVICE.holdfast.internal"),
+		requireCondition(strings.Trim(service.Name, addressableCharacters) == "",
+			"the name of an addressable service may have only lower-case ASCII letters, digits, - and _, because it is one label of HOST.SERVICE.holdfast.internal"),
+		requireCondition(!strings.HasPrefix(service.Name, punycodePrefix), "the name of an addressable service cannot start with xn--, which DNS reads as another name"))
+}
+
+// checkAddressableSubdomains follows the puts. Only a service that has become addressable makes it visit every other.
+func (e *edit) checkAddressableSubdomains() error {
+	services := e.services.rows.NotSharedWith(&e.base.services.rows)
+	for service := range e.services.rows.NotSharedWith(&e.base.services.rows) {
+		if service.Addressable && !e.base.services.rows.Get(service.Id).GetAddressable() {
+			services = e.services.rows.All()
+			break
+		}
+	}
+	for service := range services {
+		if label := foldLastLabel(service.Name); label != service.Name && e.ServiceByName(label).GetAddressable() {
+			return newInvalid("service %q would take one of the DNS names of the addressable service %q and its hosts; rename either", service.Name, label)
+		}
+	}
+	return nil
+}
 
 // checkAddressableSupported keeps an addressable service from the controllers of v0.4.1, which would give a dial any of its hosts.
 func (e *edit) checkAddressableSupported(object *apiv1.Object) error {
@@ -45,45 +78,13 @@ func (e *edit) hasConvertedService() bool {
 	return false
 }
 
-// FindHost returns the identity with name if a policy selects it as a host of service, and otherwise 0.
-// The identity may be blocked, or have no key.
+// FindHost returns the identity with name if a policy selects it as a host of service and address.CheckHostIdentity accepts it, and otherwise 0.
+// The identity may be blocked, or have no key. Apply must not call it, because Go's Unicode tables change.
 func (s *Snapshot) FindHost(service ids.Service, name string) ids.Identity {
 	identity, exists := s.IdentityByName(name)
 	entity := policy.Entity{ID: uint32(identity.ID), Attributes: identity.Attributes}
-	if !exists || !s.rules.Allows(apiv1.Action_ACTION_BIND, entity, s.findEntity(apiv1.Kind_KIND_SERVICE, uint32(service))) {
+	if !exists || address.CheckHostIdentity(name) != nil || !s.rules.Allows(apiv1.Action_ACTION_BIND, entity, s.findEntity(apiv1.Kind_KIND_SERVICE, uint32(service))) {
 		return 0
 	}
 	return identity.ID
-}
-
-// FindCaseVariant returns another name that FindHost accepts and that differs from name only in case, or "".
-// It searches the index of names about once for each letter. Apply must not call it, because Go's Unicode tables change.
-func (s *Snapshot) FindCaseVariant(service ids.Service, name string) string {
-	var search func(prefix, rest string) string
-	search = func(prefix, rest string) string {
-		if rest == "" {
-			if prefix == name || s.FindHost(service, prefix) == 0 {
-				return ""
-			}
-			return prefix
-		}
-		character, size := utf8.DecodeRuneInString(rest)
-		for other := unicode.SimpleFold(character); other != character; other = unicode.SimpleFold(other) {
-			if extended := prefix + string(other); s.hasIdentityPrefix(extended) {
-				if found := search(extended, rest[size:]); found != "" {
-					return found
-				}
-			}
-		}
-		return search(prefix+rest[:size], rest[size:])
-	}
-	return search("", name)
-}
-
-func (s *Snapshot) hasIdentityPrefix(prefix string) (isFound bool) {
-	s.identities.nameIndex().Ascend(prefix, s.identities.findName, func(id uint32) bool {
-		isFound = strings.HasPrefix(s.identities.findName(id), prefix)
-		return false
-	})
-	return isFound
 }

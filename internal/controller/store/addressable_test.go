@@ -45,17 +45,44 @@ func TestAddressableServiceHasNoTerminatorsOrRecords(t *testing.T) {
 	f.expectRefusal(Put(terminator), apierror.InvalidArgument, `terminator "bastion" cannot serve`)
 }
 
-func TestFindCaseVariantReturnsOnlyOtherHosts(t *testing.T) {
+func TestFindHostOmitsNamesThatDNSChanges(t *testing.T) {
 	f := newWarehouse(t)
 	f.apply(BuildActivation())
-	hosts := []string{"label-1", "Label-1x", "label-2", "LaBEL-2", "LABEL-", "büro", "bÜro", "label-3", "LABEL-4"}
-	for _, name := range append([]string{"Label-3", "Label-2"}, hosts...) {
+	f.apply(Put(&apiv1.Service{Name: "labels", Addressable: true}, newPolicy("all-bind", apiv1.Action_ACTION_BIND, selectAll(), selectNames("labels"))))
+	for name, expected := range map[string]bool{"label-1": true, "Label-1": false, "ｌabel-1": false, "büro": true, "bu\u0308ro": false, "Ann@corp+laptop": true} {
 		f.apply(Put(&apiv1.Identity{Name: name}))
-	}
-	f.apply(Put(&apiv1.Service{Name: "labels", Addressable: true}, newPolicy("printers-bind", apiv1.Action_ACTION_BIND, selectNames(hosts...), selectNames("labels"))))
-	for name, expected := range map[string]string{"label-1": "", "label-2": "LaBEL-2", "LaBEL-2": "label-2", "büro": "bÜro", "label-3": "", "label-4": "LABEL-4", "": ""} {
-		if actual := f.FindCaseVariant(ids.Service(f.ServiceByName("labels").Id), name); actual != expected {
-			t.Errorf("FindCaseVariant(%q) = %q, expected %q", name, actual, expected)
+		if actual := f.FindHost(ids.Service(f.ServiceByName("labels").Id), name) != 0; actual != expected {
+			t.Errorf("name=%+q: is_host=%t, expected %t", name, actual, expected)
 		}
 	}
+}
+
+func TestAddressableServiceOwnsItsSubdomain(t *testing.T) {
+	addressable := &apiv1.Service{Name: "ssh", Addressable: true}
+	newFixture := func() *fixture {
+		f := newWarehouse(t)
+		f.apply(BuildActivation())
+		return f
+	}
+	for _, name := range []string{"east.ssh", "a.east.SSH", "bastion.ssh.", "SSH", "bastion.ｓｓｈ", "bastion。ssh", "bastion.ßh", "s\ufe00sh"} {
+		other := &apiv1.Service{Name: name}
+		for _, steps := range [][2]*apiv1.Transaction{
+			{Put(addressable), Put(other)},
+			{Put(other), Put(addressable)},
+			{Put(other, &apiv1.Service{Name: "ssh"}), Put(addressable)},
+			{Put(), Put(other, addressable)},
+		} {
+			f := newFixture()
+			f.apply(steps[0])
+			f.expectRefusal(steps[1], apierror.InvalidArgument, "DNS names of the addressable service")
+		}
+	}
+	f := newFixture()
+	for _, name := range []string{"east.ssh", "east。ssh", "SSH"} {
+		f.expectRefusal(Put(&apiv1.Service{Name: name, Addressable: true}), apierror.InvalidArgument, "lower-case ASCII")
+	}
+	f.expectRefusal(Put(&apiv1.Service{Name: "xn--bro-hoa", Addressable: true}), apierror.InvalidArgument, "xn--")
+	f.apply(Put(&apiv1.Service{Name: "bastion.sßh"}, &apiv1.Service{Name: "ssh.倉庫"}, &apiv1.Service{Name: "ssh\u0308"}))
+	f.apply(Put(addressable, &apiv1.Service{Name: "ssh.east"}, &apiv1.Service{Name: "east-ssh", Addressable: true}))
+	f.apply(Put(&apiv1.Service{Name: "ssh"}, &apiv1.Service{Name: "east.ssh"}))
 }

@@ -9,7 +9,8 @@ import (
 
 // checkExpectedIndex judges the condition of the entry at entryIndex. It must not read s.index,
 // which lags behind the entries that changed nothing until the next Publish.
-func (s *Snapshot) checkExpectedIndex(expectedIndex, entryIndex uint64) error {
+func (s *Snapshot) checkExpectedIndex(transaction *apiv1.Transaction, entryIndex uint64) error {
+	expectedIndex := transaction.ExpectedIndex
 	if expectedIndex == 0 {
 		return nil
 	}
@@ -17,20 +18,31 @@ func (s *Snapshot) checkExpectedIndex(expectedIndex, entryIndex uint64) error {
 		return apierror.New(apierror.Conflict, "expected_index=%d is greater than index=%d", expectedIndex, entryIndex-1)
 	}
 	for _, kind := range dependencyOrder {
-		if isConditionalKind(kind) && s.versions[kind] > expectedIndex {
+		if s.versions[kind] > expectedIndex && s.isConditionalKind(transaction, kind) {
 			return apierror.New(apierror.Conflict, "an object of kind %s changed at index=%d, after expected_index=%d", KindName(kind), s.versions[kind], expectedIndex)
 		}
 	}
 	return nil
 }
 
-func isConditionalKind(kind apiv1.Kind) bool { return kind != apiv1.Kind_KIND_TERMINATOR_RECORD }
+// isConditionalKind reports whether the expected_index of transaction covers the objects of kind.
+func (s *Snapshot) isConditionalKind(transaction *apiv1.Transaction, kind apiv1.Kind) bool {
+	if !transaction.HasNarrowCondition || s.activeRevision < Revision3 {
+		return kind != apiv1.Kind_KIND_TERMINATOR_RECORD
+	}
+	if kind == apiv1.Kind_KIND_IDENTITY {
+		return slices.ContainsFunc(transaction.Puts, func(object *apiv1.Object) bool {
+			return object.GetIdentity() != nil && s.identities.findID(object.GetIdentity().Name) != 0
+		})
+	}
+	return kind == apiv1.Kind_KIND_SERVICE || kind == apiv1.Kind_KIND_POLICY
+}
 
-// RestateCondition judges expectedIndex for the proposer, whose state s must be current. It returns CONFLICT, or a later
+// RestateCondition judges the expected_index of transaction for the proposer, whose state s must be current. It returns CONFLICT, or a later
 // index that states the same condition. Members with equal objects may have different versions, if one of them
 // dropped a write that was then repeated, so they agree only about later changes.
-func (s *Snapshot) RestateCondition(expectedIndex uint64) (uint64, error) {
-	return s.index, s.checkExpectedIndex(expectedIndex, s.index+1)
+func (s *Snapshot) RestateCondition(transaction *apiv1.Transaction) (uint64, error) {
+	return s.index, s.checkExpectedIndex(transaction, s.index+1)
 }
 
 // DeletesController reports whether command asks to delete the named controller.

@@ -66,6 +66,9 @@ func (e *edit) putObject(object *apiv1.Object) error {
 			return err
 		}
 	}
+	if err := e.checkNamedObjects(object); err != nil {
+		return err
+	}
 	name := ObjectName(object)
 	kind, body := UnwrapObject(object.CloneVT())
 	id, err := e.assignID(kind, name, body.GetId())
@@ -147,7 +150,7 @@ func KeepsIdentity(put, stored *apiv1.Identity) bool {
 		put.Admin == nil || put.GetAdmin() == stored.GetAdmin(),
 		put.Role == nil || put.GetRole() == stored.GetRole(),
 		put.Blocked == nil || put.GetBlocked() == stored.GetBlocked(),
-		len(put.PublicKey) == 0 || slices.Equal(put.PublicKey, stored.PublicKey),
+		len(put.PublicKey) == 0 || slices.Equal(put.PublicKey, stored.PublicKey) && !stored.SelfEnrolled,
 	}, false)
 }
 
@@ -161,17 +164,15 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	if stored == nil {
 		stored = &apiv1.Identity{SelfEnrolled: e.revision >= revisionAuthorityHistory && hasExportedStaffForm(identity)}
 	}
-	// The holder of an enrollment key chooses its own name, and could take one that an administrator defines later.
-	gainsRights := !stored.GetAdmin() && identity.GetAdmin() || stored.Role == nil && identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED
-	if stored.Id != 0 && stored.GetSelfEnrolled() && stored.Staff == nil && gainsRights && len(identity.PublicKey) == 0 {
-		return newInvalid("an enrollment key created this identity; to make it an admin or give it a role, delete it first or give its public_key")
+	if err := e.mergeIdentityOrigin(identity, stored); err != nil {
+		return err
 	}
 	if identity.Staff != nil && stored.Staff != nil && !identity.Staff.EqualVT(stored.Staff) {
 		return newInvalid("staff cannot change from subject %q of provider %q; delete the identity first", stored.Staff.Subject, stored.Staff.Provider)
 	}
 	identity.Attributes = sortUnique(identity.Attributes)
 	identity.Admin, identity.Blocked = cmp.Or(identity.Admin, stored.Admin), cmp.Or(identity.Blocked, stored.Blocked)
-	identity.Staff, identity.SelfEnrolled = cmp.Or(identity.Staff, stored.Staff), stored.SelfEnrolled
+	identity.Staff = cmp.Or(identity.Staff, stored.Staff)
 	identity.Role, identity.MappedRole, identity.RecordedClaims = cmp.Or(identity.Role, stored.Role), stored.MappedRole, stored.RecordedClaims
 	identity.BlockedMs, identity.UnblockedMs, identity.BlockIds = stored.BlockedMs, stored.UnblockedMs, stored.BlockIds
 	if stored.GetBlocked() && !identity.GetBlocked() {

@@ -39,7 +39,8 @@ func TestActivationKeepsTheHashesOfEqualObjectsEqual(t *testing.T) {
 // proposeCondition applies a conditional write at all members, unless the first refuses it as its proposer.
 func proposeCondition(members []*fixture, expectedIndex uint64) (err error) {
 	write := Put(&apiv1.Service{Name: "conditional"})
-	if write.ExpectedIndex, err = members[0].RestateCondition(expectedIndex); err != nil {
+	write.ExpectedIndex = expectedIndex
+	if write.ExpectedIndex, err = members[0].RestateCondition(write); err != nil {
 		return err
 	}
 	for _, member := range members {

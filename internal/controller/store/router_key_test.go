@@ -49,3 +49,30 @@ func TestInvalidRouterKeyIsRefused(t *testing.T) {
 		newWarehouse(t).expectRefusal(Put(key), apierror.InvalidArgument, message)
 	}
 }
+
+func TestSelfEnrolledRouterGainsNothingByName(t *testing.T) {
+	newRouter := func(attributes ...string) *apiv1.Router {
+		return &apiv1.Router{Name: "site-1", Region: "west", Attributes: attributes}
+	}
+	for name, transaction := range map[string]*apiv1.Transaction{
+		"attribute":  Put(newRouter("site", "datacenter")),
+		"terminator": Put(newRouter("site"), &apiv1.Terminator{Name: "database", Service: "wms", Router: "site-1", Target: "10.0.0.1:5432"}),
+		"policy":     Put(newRouter("site"), newPolicy("named", apiv1.Action_ACTION_USE_ROUTER, selectAll(), selectNames("edge", "site-1"))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newWarehouse(t)
+			f.apply(Put(newRouterKey()))
+			f.apply(newEnrollment("sites", "site-1", "a", 1))
+			if result := f.apply(Put(newRouter("site"))); result.UnchangedCount != 1 {
+				t.Errorf("result = %v for the exported form, expected no change", result)
+			}
+			f.expectRefusal(transaction, apierror.Conflict, "requires its public_key")
+			withKeys := transaction.CloneVT()
+			withKeys.Puts[0].GetRouter().PublicKey, withKeys.Puts[0].GetRouter().ExchangeKey = deriveKey("a"), deriveKey("exchange")
+			f.apply(withKeys)
+			if result := f.apply(transaction); int(result.UnchangedCount) != len(transaction.Puts) {
+				t.Errorf("result = %v after a put with the keys, expected no change", result)
+			}
+		})
+	}
+}

@@ -144,6 +144,9 @@ func (s *Snapshot) Service(id ids.Service) *apiv1.Service { return s.services.ro
 // ServiceByName looks up a service by name.
 func (s *Snapshot) ServiceByName(name string) *apiv1.Service { return s.services.findByName(name) }
 
+// Policies yields every policy.
+func (s *Snapshot) Policies() iter.Seq[*apiv1.Policy] { return s.policies.inNameOrder() }
+
 // Services yields every service.
 func (s *Snapshot) Services() iter.Seq[*apiv1.Service] { return s.services.inNameOrder() }
 

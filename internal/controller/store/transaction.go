@@ -111,7 +111,7 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 		return nil, err
 	}
 	revision = max(revision, s.ActiveRevision())
-	if err := cmp.Or(s.checkActor(transaction, revision), s.checkExpectedIndex(transaction.ExpectedIndex, index)); err != nil {
+	if err := cmp.Or(s.checkActor(transaction, revision), s.checkExpectedIndex(transaction, index)); err != nil {
 		return nil, err
 	}
 	base := s
@@ -122,7 +122,8 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	e.activateRevision()
 	for _, step := range []func() error{
 		e.prepareAndDelete, e.applyPuts, e.applyUpdates, e.checkEnrollments, e.updateAuthorityHistory, e.extendBlocksToSubjects,
-		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAddressableServices, e.checkPlacement, e.checkAssertions,
+		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAddressableServices, e.checkAddressableSubdomains,
+		e.checkPlacement, e.checkAssertions,
 	} {
 		if err := step(); err != nil {
 			return nil, err

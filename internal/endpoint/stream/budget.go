@@ -23,6 +23,9 @@ const (
 	maxEarnedProbes = 4096
 	// endpointRefillFactor is how much more time pays to a whole endpoint than to one account.
 	endpointRefillFactor = 16
+	// A late client handles graceExemptionRate timeouts a second without grace, and graceExemptionBurst at once.
+	graceExemptionRate  = 2
+	graceExemptionBurst = 8
 )
 
 // Budget is what all streams of one endpoint share.
@@ -35,6 +38,8 @@ type Budget struct {
 
 	used   int64
 	probes liveness.Credit
+	// graceExemptions counts the timeouts that were handled within the grace of Timers.Lateness.
+	graceExemptions liveness.Credit
 	// lingeringCount counts the streams that are closed and have not ended.
 	lingeringCount int
 	// lossCount counts the closed streams that have ended with undelivered data. lastLoss describes the last of them.
@@ -60,6 +65,15 @@ func (b *Budget) CheckShutdown() (lingeringCount int, err error) {
 
 // Used returns the bytes that buffers occupy.
 func (b *Budget) Used() int64 { return b.used }
+
+// takeGraceExemption reports whether a timeout may ignore the endpoint's lateness, and charges it.
+func (b *Budget) takeGraceExemption(now clock.Instant) bool {
+	if b.graceExemptions.ComputeDebt(now, graceExemptionRate)+1 > graceExemptionBurst {
+		return false
+	}
+	b.graceExemptions.RecordProbe(now, graceExemptionRate)
+	return true
+}
 
 // Account is one peer's use of a Budget, and its allowance of probes.
 //

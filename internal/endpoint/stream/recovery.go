@@ -195,8 +195,7 @@ func (m *Machine) handleTimer(now clock.Instant) {
 func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 	r := &m.recovery
 	if now >= r.overdueAt {
-		// A late process must not add probes to its load.
-		r.overdueAt = max(r.overdueAt, r.armedAt.Add(m.account.Budget.Timers.Lateness.Grace(now)))
+		m.applyGrace(now)
 	}
 	if now >= r.moveAt {
 		m.routes.RecordFailure(now, m.route)
@@ -232,6 +231,18 @@ func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 		m.probeRoutes(now)
 	}
 	return !isRouteProven
+}
+
+// applyGrace postpones a timeout in a late process, which must not add probes to its load. A few probes are no
+// load, and the grace is a multiple of the lateness, so the first timeouts of a few established streams are exempt.
+// A host gets no exemption, because its grace may also stand for a backlog at its egress.
+func (m *Machine) applyGrace(now clock.Instant) {
+	r, budget := &m.recovery, m.account.Budget
+	graceEnd := r.armedAt.Add(budget.Timers.Lateness.Grace(now))
+	isFirstTimeout := m.link == linkAttached && r.timeoutCount == 0 && !r.isDeferred && m.sender.flightSize() > 0
+	if now < graceEnd && (m.isHost || !isFirstTimeout || !budget.takeGraceExemption(now)) {
+		r.overdueAt = graceEnd
+	}
 }
 
 // isOpenFirstOverdue reports whether an open that took both routes has had exactly one timeout.

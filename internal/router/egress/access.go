@@ -60,6 +60,10 @@ type access struct {
 	requestedSequence uint64
 	// awaitsProof says that they wait for the ingress's answer about pending blocks instead.
 	awaitsProof bool
+	// isFetchingProofs says that a controller has been asked about the blocks that the listener's other egress has named.
+	isFetchingProofs bool
+	// requestsAttributes says that no controller has answered the host's last AttributeRequest.
+	requestsAttributes bool
 	// recordRequest is nil unless the ingress has been asked for the client's record.
 	recordRequest *recordRequest
 }

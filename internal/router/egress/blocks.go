@@ -6,6 +6,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -57,6 +58,20 @@ func (e *Egress) requestProof(now clock.Instant, entry *access) {
 			e.denyAccess(now, entry, reason, lastSequence)
 		}
 	}}, now.Add(proofTimeout))
+}
+
+// sendProofs answers an ingress that has no current controller, if the blocks that the listener's other egress enforces were lifted.
+func (e *Egress) sendProofs(now clock.Instant, entry *access, reply protocol.Header, blocks []*wirev1.RelayedBlock) {
+	if entry.isFetchingProofs || len(blocks) > controllers.MaxNamedBlockCount {
+		return
+	}
+	entry.isFetchingProofs, reply.Identity = true, entry.identity
+	e.pool.FetchProofs(now, blocks, func(now clock.Instant, proofs [][]byte) {
+		if entry.isFetchingProofs = false; proofs != nil {
+			update := &wirev1.AccessUpdate{KeyPrefix: entry.keyPrefix, LiftedBlocks: proofs}
+			e.links.SendMessage(now, protocol.FlagUrgent, &reply, &wirev1.CircuitMessage{AccessUpdate: update})
+		}
+	})
 }
 
 // newBlockedError has the greatest index, since a pending block overrides every grant.

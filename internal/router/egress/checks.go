@@ -45,6 +45,7 @@ func newRevalidateRequest(entries []*access) *wirev1.RouterMessage {
 			IdentityId: uint32(entry.identity), IdentityKeyPrefix: entry.keyPrefix, IngressId: uint32(entry.ingress), ServiceId: presence.ServiceId,
 			HostId: presence.HostId, HostKeyPrefix: token.KeyPrefix(presence.HostKey), TerminatorId: presence.TerminatorId,
 			Index: max(entry.claimedIndex, entry.terminator.own.claimedIndex), ServiceNameHash: protocol.HashName(entry.terminator.serviceName),
+			RequestsAttributes: entry.requestsAttributes,
 		}
 	}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}}
@@ -55,6 +56,7 @@ func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, request *w
 	for index, entry := range entries {
 		if reply != nil && e.isLive(entry) {
 			e.recordVerdict(entry, reply, uint32(index))
+			entry.requestsAttributes = entry.requestsAttributes && !request.GetRevalidate().Accesses[index].RequestsAttributes
 		}
 		switch {
 		case !e.isLive(entry):

@@ -60,6 +60,8 @@ func (e *Egress) takeAccessUpdate(now clock.Instant, header *protocol.Header, bo
 		e.takeClientRecord(now, entry, update.ClientRecord)
 	case len(update.LiftedBlocks) > 0 && e.pool.IsBlocked(entry.identity):
 		e.pool.AcceptProofs(now, update.LiftedBlocks)
+	case len(update.Blocks) > 0:
+		e.sendProofs(now, entry, header.NewReply(protocol.KindMessage), update.Blocks)
 	case update.LastSequence > entry.lastSequence && header.Incarnation == entry.incarnation:
 		entry.lastSequence = update.LastSequence
 		e.reviewAccess(now, entry)

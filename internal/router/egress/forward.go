@@ -115,7 +115,7 @@ func (e *Egress) HandleHostFrame(now clock.Instant, host *Host, flags protocol.F
 // and takes an AttributeRequest.
 func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *protocol.Header, body []byte) bool {
 	message := new(wirev1.CircuitMessage)
-	if message.UnmarshalVT(body) != nil || message.GetDenied() != nil || message.GetNoListener() != nil {
+	if message.UnmarshalVT(body) != nil || message.GetDenied() != nil || message.GetNoListener() != nil || message.AccessUpdate != nil {
 		return false
 	}
 	if message.GetLoad() != nil {
@@ -124,6 +124,7 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 	if request := message.GetAttributeRequest(); request != nil {
 		key := accessKey{binding: header.Binding, keyPrefix: request.KeyPrefix, identity: ids.Identity(request.IdentityId), ingress: header.Ingress()}
 		if entry, _ := e.findAccess(bound, key); entry != nil {
+			entry.requestsAttributes = true
 			e.checks.Add(entry, now.Add(protocol.ReportInterval/4))
 		}
 		return false

@@ -78,8 +78,8 @@ type Host struct {
 	keysTimer            clock.Timer
 	keysBackoff          liveness.Backoff
 	isKeysRequestPending bool
-	// announcedKeySet is the last argument of ObserveKeySet.
-	announcedKeySet *wirev1.KeySetVersion
+	// summary is the last argument of ObserveControllers.
+	summary *wirev1.Welcome
 	// configured is the last configuration. terminators also holds removed ones that still have streams.
 	configured  *wirev1.RouterConfig
 	terminators []*terminator
@@ -219,10 +219,10 @@ func (h *Host) callController(request *wirev1.RouterMessage, handle func(now clo
 	h.options.RunStep(func(now clock.Instant) { h.options.CallController(now, call) })
 }
 
-// ObserveKeySet asks for the signing keys if announced, which may be nil, is newer than the held ones.
-func (h *Host) ObserveKeySet(announced *wirev1.KeySetVersion) {
+// ObserveControllers takes what the router tells its devices. It asks for the signing keys if summary announces newer ones.
+func (h *Host) ObserveControllers(summary *wirev1.Welcome) {
 	h.queueEvent(0, func(now clock.Instant) {
-		if h.announcedKeySet = announced; h.endpoint.Trust().IsBehind(announced) {
+		if h.summary = summary; h.endpoint.Trust().IsBehind(summary.KeySet) {
 			h.requestKeys(now)
 		}
 	})
@@ -235,7 +235,7 @@ func (h *Host) requestKeys(clock.Instant) {
 	}
 	h.isKeysRequestPending = true
 	challenge := h.endpoint.Trust().NewChallenge()
-	request := &wirev1.KeysRequest{Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: h.announcedKeySet.GetIndex()}
+	request := &wirev1.KeysRequest{Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: h.summary.GetKeySet().GetIndex()}
 	h.callController(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: request}}, func(now clock.Instant, reply *wirev1.ControllerMessage) {
 		h.isKeysRequestPending = false
 		h.driver.Timers().Schedule(&h.keysTimer, now.Add(h.keysBackoff.Next(h.random)))

@@ -199,3 +199,8 @@ func (t *terminator) RequestPath(_ ids.Router, request *wirev1.PathRequest) {
 
 // HandleDrained implements endpoint.ListenerOutput.
 func (t *terminator) HandleDrained(now clock.Instant) { t.close(now, net.ErrClosed) }
+
+// LacksLeasedController implements endpoint.ListenerOutput.
+func (t *terminator) LacksLeasedController() bool {
+	return !protocol.HasLeasedController(t.host.summary)
+}

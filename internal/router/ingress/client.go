@@ -48,8 +48,8 @@ type Client struct {
 	isDetached   bool
 	// acceptsSuccessors is from the last Resolve.
 	acceptsSuccessors bool
-	// isFetchingProofs says that a controller has been asked about the blocks that an egress has named.
-	isFetchingProofs bool
+	// awaitingEgresses have named blocks about which a controller has been asked.
+	awaitingEgresses []ids.Router
 	// OnSessionChange, if set, is called whenever HasSession or GrantIndex may have changed.
 	OnSessionChange func()
 

@@ -2,9 +2,11 @@ package ingress
 
 import (
 	"math"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -29,6 +31,7 @@ func (c *circuit) sendClientRecord(now clock.Instant, request *protocol.Header) 
 }
 
 // handleDenied closes what an egress of source refuses, unless its cause is a pending block that has been lifted.
+// Without a current controller, it asks the listener's other egress for that proof.
 func (c *Client) handleDenied(now clock.Instant, source *listener, header protocol.Header, denied *wirev1.Denied) {
 	if c.keyPrefix != denied.KeyPrefix {
 		return
@@ -38,17 +41,31 @@ func (c *Client) handleDenied(now clock.Instant, source *listener, header protoc
 		return
 	}
 	// The egress repeats its denial without the blocks if it gets no answer.
-	if c.isFetchingProofs {
+	egress := header.Path.Source()
+	if slices.Contains(c.awaitingEgresses, egress) {
 		return
 	}
-	c.isFetchingProofs = true
+	c.awaitingEgresses = append(c.awaitingEgresses, egress)
 	c.pool.FetchProofs(now, denied.Blocks, func(now clock.Instant, proofs [][]byte) {
-		if c.isFetchingProofs = false; proofs == nil {
-			c.closeDeniedCircuits(now, source, &header, denied)
-		} else {
+		c.awaitingEgresses = slices.DeleteFunc(c.awaitingEgresses, func(each ids.Router) bool { return each == egress })
+		question := &wirev1.AccessUpdate{KeyPrefix: c.keyPrefix, Blocks: denied.Blocks}
+		if proofs != nil {
 			c.sendAccessUpdate(now, &header, &wirev1.AccessUpdate{LiftedBlocks: proofs})
+		} else if c.pool.HasCurrent() || !source.sendToOtherEgress(now, egress, c.identity, question) {
+			c.closeDeniedCircuits(now, source, &header, denied)
 		}
 	})
+}
+
+// sendToOtherEgress reports whether the listener has a route that does not end at egress.
+func (l *listener) sendToOtherEgress(now clock.Instant, egress ids.Router, client ids.Identity, update *wirev1.AccessUpdate) bool {
+	for _, each := range l.routes.routes {
+		if each.path.Len() > 0 && each.path.Destination() != egress {
+			l.sendMessage(now, protocol.FlagUrgent, protocol.Header{Path: each.path, Binding: l.binding, Identity: client}, &wirev1.CircuitMessage{AccessUpdate: update})
+			return true
+		}
+	}
+	return false
 }
 
 // closeDeniedCircuits records a refusal, so that a stale ingress opens no circuit through the listener's other

@@ -84,7 +84,7 @@ func (c *circuit) recordOpenAnswer(now clock.Instant, path protocol.Path) {
 	credit := c.listener.credit
 	credit.nextRouteIndex, credit.answeredAt = max(c.listener.routes.findPath(path), 0), now
 	c.recordTransitAnswer(now, path)
-	if credit.RecordAnswer(now, uint64(c.client.identity), c.openRequest) {
+	if credit.RecordAnswer(now, uint64(c.client.identity), c.openRequest, c.listener.EstimateLocalDelay(now)) {
 		credit.nextRouteIndex = 1 - credit.nextRouteIndex
 	}
 	credit.scheduleWaitingOpens(now)

@@ -89,6 +89,9 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 		source.acknowledgeCloses(now, message.RequestId)
 	case message.CloseOnSessionExpiryIndex != 0 && source.hasEgress(path):
 		source.recordCloseOnExpiry(message.CloseOnSessionExpiryIndex)
+	case len(message.AccessUpdate.GetLiftedBlocks()) > 0 && source.hasEgress(path):
+		proofs := &wirev1.AccessUpdate{KeyPrefix: message.AccessUpdate.KeyPrefix, LiftedBlocks: message.AccessUpdate.LiftedBlocks}
+		source.sendToOtherEgress(now, path.Destination(), header.Identity, proofs)
 	case message.RequestsClientRecord:
 		t.findCircuit(source, header.Sequence).sendClientRecord(now, header)
 	case message.GetLoad() != nil:

@@ -97,9 +97,9 @@ func (c *circuit) recordTransitAnswer(now clock.Instant, path protocol.Path) {
 	if c.transitRequest == (overload.Request{}) {
 		return
 	}
-	credit := &c.client.ingress.transitCredit
-	credit.recordQueueing(now, c.listener.host, credit.RecordAnswer(now, uint64(c.client.identity), c.transitRequest))
-	credit.isLastAnswerLate = now.Sub(c.openedAt) > c.listener.routes.findLongestRoundTrip()+c.listener.findHostRoundTrip()+answerMargin
+	credit, localDelay := &c.client.ingress.transitCredit, c.listener.EstimateLocalDelay(now)
+	credit.recordQueueing(now, c.listener.host, credit.RecordAnswer(now, uint64(c.client.identity), c.transitRequest, localDelay))
+	credit.isLastAnswerLate = now.Sub(c.openedAt) > c.listener.routes.findLongestRoundTrip()+c.listener.findHostRoundTrip()+localDelay+answerMargin
 	credit.lastTransit = path.At(min(1, path.Len()-1))
 	credit.scheduleWaitingOpens(now)
 }

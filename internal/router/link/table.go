@@ -176,6 +176,7 @@ func (t *Table) FindLeastUplinkRoundTrip(since clock.Instant) time.Duration {
 
 // Receive handles a frame from link, and closes the link if the frame is invalid.
 func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameType, flags protocol.Flags, payload []byte) {
+	t.ReaderLateness.Record(now, now.Sub(link.conn.LastReceived()))
 	if link.successor != nil && frameType == protocol.FrameRouted {
 		link = link.successor
 	}

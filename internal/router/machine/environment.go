@@ -39,6 +39,9 @@ type Environment struct {
 	Settings
 	// Timers runs on the process clock, as does every parameter named now.
 	Timers clock.Queue
+	// ReaderLateness is the wait of the links' frames after their read. A reader waits for the processor and the lock
+	// once for each frame, so it can be far later than a timer.
+	ReaderLateness clock.Lateness
 	// DelayMs and IsLate are as in Welcome.
 	DelayMs uint32
 	IsLate  bool
@@ -47,6 +50,15 @@ type Environment struct {
 	// IdleResumptions admits the opens of idle streams that move to this ingress. They must all be served, so refusing
 	// one would only add load. Its turns alternate with those of Scheduler, and it tells no level.
 	IdleResumptions overload.Scheduler
+}
+
+// EstimateLocalDelay returns how much of the wait for an answer over a link this router's own processor may explain.
+// It is 0 at a full router, whose own opens cause that wait. Only the credit bounds their answers in its input.
+func (e *Environment) EstimateLocalDelay(now clock.Instant) time.Duration {
+	if e.Scheduler.IsFull() {
+		return 0
+	}
+	return max(e.Timers.Lateness.Grace(now), e.ReaderLateness.Grace(now))
 }
 
 // DrawDuration returns a uniform duration from low up to high.

@@ -86,3 +86,59 @@ func TestEgressIgnoresForgedProofOfLiftedBlock(t *testing.T) {
 		t.Error("a statement under a router's key has ended the block")
 	}
 }
+
+// The ingresses have forgotten the block in a restart, and then lost their controllers. Only the host's other router can prove its end.
+func TestCutOffEgressLearnsOfLiftedBlockFromOtherEgress(t *testing.T) {
+	const dialCount = 10
+	s := newScript(t)
+	s.liftBlockBeyondEgress()
+	s.cut(s.listRouters(1, 2), []*process{s.controllers[2].process}, false)
+	s.restartRouters(1, 2)
+	s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+	s.runFor(3 * time.Second)
+	if failureCount := s.countFailedStreams(dialCount); failureCount > 0 || s.findRouter(3).node.Pool.IsBlocked(s.client.id) {
+		t.Errorf("failure_count=%d of %d streams, expected 0 and the end of the block at the egress", failureCount, dialCount)
+	}
+}
+
+// The ingress has no proof yet, and both egresses name the block while it asks a controller.
+func TestIngressAnswersEachCutOffEgress(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	minority := s.controllers[2]
+	minority.isolate()
+	s.cut(s.listRouters(3, 4), s.listProcesses(isController)[:2], false)
+	s.runFor(10 * time.Second)
+	s.block(s.client, minority)
+	s.runFor(2 * time.Second)
+	s.grant(permission{holder: s.client})
+	s.runFor(3 * time.Second)
+	s.cut(s.listRouters(1, 2), []*process{minority.process}, false)
+	s.restartRouters(1, 2)
+	for _, c := range s.controllers[:2] {
+		for _, ingress := range s.listRouters(1, 2) {
+			s.findCondition(c.process, ingress).queueDelay = 100 * time.Millisecond
+		}
+	}
+	opened := s.openStream(idlePattern)
+	if s.runFor(3 * time.Second); opened.client.err != nil {
+		t.Errorf("the stream ended: %v", opened.client.err)
+	}
+}
+
+// The ingress asks the host's other router, which has a proof of the first block's end and has not heard of the second.
+func TestOtherEgressDoesNotLiftLaterBlock(t *testing.T) {
+	s := newScript(t)
+	s.liftBlockBeyondEgress()
+	s.cut(s.listRouters(1, 2, 4, 5, 6, 7), []*process{s.controllers[2].process}, false)
+	s.restartRouters(1, 2)
+	s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+	s.runFor(3 * time.Second)
+	opened := s.openStream(idlePattern)
+	s.runFor(3 * time.Second)
+	s.block(s.client, s.controllers[2])
+	s.expectReset(revocationBound, opened.client, opened.hosts[0])
+	if s.runFor(time.Minute); !s.findRouter(3).node.Pool.IsBlocked(s.client.id) {
+		t.Error("router_id=3 no longer enforces the second block")
+	}
+}

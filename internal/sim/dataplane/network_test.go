@@ -236,15 +236,23 @@ func (c *connection) deliverFrames(clock.Instant) {
 		case received.kind == frameClose:
 			c.release(false)
 			owner.runInput(func(now clock.Instant) { c.handleClose(now, errReset) })
+		case owner.cpu.linkReaderDelay > 0 && c.peer.owner.router != nil:
+			delay := owner.cpu.linkReaderDelay
+			owner.schedule(delay, func() { c.queueFrame(received, delay) })
 		default:
-			owner.runInput(func(now clock.Instant) {
-				if owner.spendCPU(1); !c.isClosed {
-					c.lastReceived = now
-					c.handleFrame(now, received)
-				}
-			})
+			c.queueFrame(received, 0)
 		}
 	}
+}
+
+// queueFrame handles a frame that the owner has read readerDelay earlier.
+func (c *connection) queueFrame(received frame, readerDelay time.Duration) {
+	c.owner.runInput(func(now clock.Instant) {
+		if c.owner.spendCPU(1); !c.isClosed {
+			c.lastReceived = now.Add(-readerDelay)
+			c.handleFrame(now, received)
+		}
+	})
 }
 
 // retransmit delivers what a pause, a partition or a power loss has held back.

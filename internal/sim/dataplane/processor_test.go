@@ -21,6 +21,8 @@ type processor struct {
 	timer      clock.Timer
 	// hasQueuedTimers says that steps holds the one that fires the process's timers.
 	hasQueuedTimers bool
+	// linkReaderDelay is the wait of a link's frame between its read and its step. Timers do not wait for it. It must never decrease.
+	linkReaderDelay time.Duration
 }
 
 // spendCPU keeps the processor busy for frameCount frames.
@@ -94,4 +96,19 @@ func (p *process) shareProcessor(passDuration time.Duration) (stop func()) {
 	}
 	p.queueStep(runOtherWork)
 	return func() { isStopped = true }
+}
+
+// interleaveProcessor is shareProcessor with other work in slices of 5 ms. Each step still waits for passDuration,
+// but the steps run evenly and not in bursts, as in a long run queue.
+func (p *process) interleaveProcessor(passDuration time.Duration) (stop func()) {
+	const sliceDuration = 5 * time.Millisecond
+	var stopFunctions []func()
+	for range passDuration / sliceDuration {
+		stopFunctions = append(stopFunctions, p.shareProcessor(sliceDuration))
+	}
+	return func() {
+		for _, stopSlice := range stopFunctions {
+			stopSlice()
+		}
+	}
 }

@@ -27,7 +27,7 @@ const Forever = time.Duration(math.MaxInt64 / 4)
 type Record interface {
 	Run | Region | Fault | Connect | Login | Lookup | Write | Read | Revocation | Stream | Gap |
 		RouterRestart | Ownership | OwnershipViolation | ProcessSample | Incident |
-		Grant | Transfer | Count | FinalState | Residue | MachineSample | Prediction
+		Grant | Transfer | Count | FinalState | Residue | MachineSample | Prediction | Narration
 }
 
 // History is the union of the records of all processes, in no particular order.
@@ -55,6 +55,7 @@ type History struct {
 	Residues            []Residue
 	MachineSamples      []MachineSample
 	Predictions         []Prediction
+	Narrations          []Narration
 
 	// FileCount counts the files that were loaded.
 	FileCount int
@@ -167,6 +168,12 @@ type Fault struct {
 	SparesEndpoints bool
 	// Hosts are those that a FaultGray acts on.
 	Hosts []ids.Identity
+}
+
+// Narration is the scenario's own text for what happens at At.
+type Narration struct {
+	At   time.Duration
+	Text string
 }
 
 // Access is the scenario's ground truth about a dial.

@@ -16,8 +16,9 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{"formatFig
 
 type pageData struct {
 	*Report
-	Charts []chart
-	Faults []faultRow
+	Charts     []chart
+	Faults     []faultRow
+	Narrations []narrationRow
 }
 
 // The plot area inside chart.svg.tmpl's view box.
@@ -150,7 +151,8 @@ func (t *timeline) newChart(title string, logarithmic bool, lines ...series) cha
 		color, command := palette[index%len(palette)], "M"
 		var path strings.Builder
 		for bucket, value := range data.values {
-			x := horizontal.scale((float64(bucket) + 0.5) * t.bucketSize.Seconds())
+			// A point is at the end of its bucket, so that its line starts to move no earlier than the bucket does.
+			x := horizontal.scale(float64(bucket+1) * t.bucketSize.Seconds())
 			if math.IsInf(value, 1) {
 				result.Failures = append(result.Failures, label{X: x, Color: color})
 			}

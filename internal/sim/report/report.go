@@ -166,7 +166,7 @@ func (r *Report) Save(directory string) error {
 	}
 	charts := r.buildCharts()
 	var page, plot bytes.Buffer
-	if err := templates.ExecuteTemplate(&page, "report.html.tmpl", pageData{r, charts, r.listFaults()}); err != nil {
+	if err := templates.ExecuteTemplate(&page, "report.html.tmpl", pageData{r, charts, r.listFaults(), r.listNarrations()}); err != nil {
 		return err
 	}
 	if err := templates.ExecuteTemplate(&plot, "chart.svg.tmpl", newTimeline(r.analysis.History).addCaptions(charts[0])); err != nil {

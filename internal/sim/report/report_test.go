@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -230,5 +232,44 @@ func TestPageListsEveryFaultAndExplainsFailures(t *testing.T) {
 		if !strings.Contains(string(page), expected) {
 			t.Errorf("expected %q in report.html", expected)
 		}
+	}
+}
+
+func TestChartDrawsNoEffectBeforeItsFault(t *testing.T) {
+	h := newHistory()
+	h.Connects = nil
+	for start := time.Duration(0); start < 40*time.Second; start += 100 * time.Millisecond {
+		h.Connects = append(h.Connects, history.Connect{Start: start, Latency: 10 * time.Millisecond})
+	}
+	fireAt := h.Faults[0].Start
+	h.Connects = append(h.Connects, history.Connect{Start: fireAt - time.Millisecond, Latency: 500 * time.Millisecond})
+	latency := Build(h).buildCharts()[0]
+	// The third line is the warm p99.9. riseX is its last point at the first height.
+	var firstY, riseX float64
+	for point := range strings.SplitSeq(latency.Lines[2].Path[1:], "L") {
+		var x, y float64
+		if _, err := fmt.Sscanf(point, "%g %gh0", &x, &y); err != nil {
+			t.Fatalf("point %q: %v", point, err)
+		}
+		if firstY = cmp.Or(firstY, y); y != firstY {
+			break
+		}
+		riseX = x
+	}
+	if fireX := latency.Markers[0].X; riseX != fireX {
+		t.Errorf("the line starts to rise at x=%g, expected the fault's x=%g", riseX, fireX)
+	}
+}
+
+func TestPageHasTheNarration(t *testing.T) {
+	h, directory := newHistory(), t.TempDir()
+	h.Narrations = []history.Narration{{At: 50 * time.Second, Text: "Power returns."}, {At: 30 * time.Second, Text: "Fire in <east>."}}
+	if err := Build(h).Save(directory); err != nil {
+		t.Fatal(err)
+	}
+	page, err := os.ReadFile(filepath.Join(directory, "report.html"))
+	expected := regexp.MustCompile(`30\.0 s \(1\).*Fire in &lt;east&gt;\.\n.*50\.0 s.*Power returns`)
+	if err != nil || !expected.Match(page) {
+		t.Errorf("error = %v, expected %s in report.html", err, expected)
 	}
 }

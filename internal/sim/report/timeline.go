@@ -54,6 +54,12 @@ func (t *timeline) findBucket(at time.Duration) (int, bool) {
 	return bucket, at >= 0 && bucket < t.bucketCount
 }
 
+// findEnd returns the time at which to draw an operation: its end, because a fault also delays one that started before it.
+// An operation that starts within the charts stays within them.
+func (t *timeline) findEnd(start, latency time.Duration) time.Duration {
+	return max(start, min(start+latency, time.Duration(t.bucketCount)*t.bucketSize-1))
+}
+
 func (t *timeline) newSeries(name string, initial float64) series {
 	return series{name, slices.Repeat([]float64{initial}, t.bucketCount)}
 }
@@ -92,7 +98,7 @@ func (r *Report) buildCharts() []chart {
 func (t *timeline) measureLatencies(connects []history.Connect) []series {
 	warm, cold := make([][]time.Duration, t.bucketCount), make([][]time.Duration, t.bucketCount)
 	for _, connect := range connects {
-		if bucket, ok := t.findBucket(connect.Start); ok && isMeasured(connect) {
+		if bucket, ok := t.findBucket(t.findEnd(connect.Start, connect.Latency)); ok && isMeasured(connect) {
 			samples := warm
 			if connect.Cold {
 				samples = cold
@@ -128,7 +134,7 @@ func (t *timeline) measureClientRates(recorded *history.History) []series {
 		switch {
 		case !isMeasured(connect):
 		case getLatency(connect) == history.Forever:
-			t.addEvent(failedConnects, connect.Start)
+			t.addEvent(failedConnects, t.findEnd(connect.Start, connect.Latency))
 		default:
 			t.addEvent(connects, connect.Start+connect.Latency)
 		}
@@ -137,7 +143,7 @@ func (t *timeline) measureClientRates(recorded *history.History) []series {
 		if login.Code == 0 {
 			t.addEvent(logins, login.Start+login.Latency)
 		} else {
-			t.addEvent(failedLogins, login.Start)
+			t.addEvent(failedLogins, t.findEnd(login.Start, login.Latency))
 		}
 	}
 	return []series{connects, logins, failedConnects, failedLogins}
@@ -171,19 +177,31 @@ func (t *timeline) measureRoles(samples []history.ProcessSample) []series {
 // faultRow is one line of the page's table of faults. The markers number the charts' events.
 type faultRow struct{ Start, End, Description string }
 
+// formatTime adds the number of the charts' marker at that time, if there is one.
+func (t *timeline) formatTime(at time.Duration) string {
+	text := formatSeconds(toMilliseconds(at))
+	if index := slices.IndexFunc(t.events, func(e event) bool { return e.at == at.Round(time.Second) }); index >= 0 {
+		text += fmt.Sprintf(" (%d)", index+1)
+	}
+	return text
+}
+
+type narrationRow struct{ At, Text string }
+
+func (r *Report) listNarrations() (rows []narrationRow) {
+	t := newTimeline(r.analysis.History)
+	for _, narration := range slices.SortedStableFunc(slices.Values(r.analysis.Narrations), func(a, b history.Narration) int { return cmp.Compare(a.At, b.At) }) {
+		rows = append(rows, narrationRow{t.formatTime(narration.At), narration.Text})
+	}
+	return rows
+}
+
 func (r *Report) listFaults() (rows []faultRow) {
 	t := newTimeline(r.analysis.History)
-	formatTime := func(at time.Duration) string {
-		text := formatSeconds(toMilliseconds(at))
-		if index := slices.IndexFunc(t.events, func(e event) bool { return e.at == at.Round(time.Second) }); index >= 0 {
-			text += fmt.Sprintf(" (%d)", index+1)
-		}
-		return text
-	}
 	for _, fault := range slices.SortedStableFunc(slices.Values(r.analysis.Faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
-		row := faultRow{formatTime(fault.Start), "never", cmp.Or(fault.Description, string(fault.Kind))}
+		row := faultRow{t.formatTime(fault.Start), "never", cmp.Or(fault.Description, string(fault.Kind))}
 		if fault.End < history.Forever {
-			row.End = formatTime(fault.End)
+			row.End = t.formatTime(fault.End)
 		}
 		rows = append(rows, row)
 	}

@@ -48,6 +48,9 @@ func (s *supervisor) resolveFaults(ctx context.Context) {
 			nodes = append(nodes, episode.Nodes...)
 			s.scheduleEpisode(ctx, episode)
 		}
+		if s.options.Shard == 0 && fault.Narration != "" {
+			history.Append(s.recorder, history.Narration{At: fault.At, Text: fault.Narration})
+		}
 		// The history states the planned time, which only the nodes' own shard can miss.
 		isLocal := func(node plan.NodeID) bool { return s.Layout.NodeShards[node] == s.options.Shard }
 		if delay := s.Now() - fault.At; delay > s.Spec.Skew && slices.ContainsFunc(nodes, isLocal) {

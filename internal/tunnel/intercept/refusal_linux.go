@@ -20,6 +20,9 @@ const (
 	refusedMark     = uninspectedMark + 1
 	// refusalPriority is the priority of the routing rule for refusedMark, which all tunnels share.
 	refusalPriority = 5189
+	// refusingLoopbackGroup is the group of the loopback device while the rule exists. It takes the rule's place for
+	// the name servers on this machine, because no rule precedes the routes to those.
+	refusingLoopbackGroup = refusalPriority
 	// beforeRawPriority precedes the chains in which other rulesets choose a conntrack zone.
 	beforeRawPriority = -350
 )
@@ -34,8 +37,8 @@ func newNameFilterTable(interfaceName string) *nftables.Table {
 }
 
 // refusalTable builds the table that refuses the queries which neither the tunnel nor its resolver process has taken.
-// It outlives both. It only marks a query, and a routing rule refuses it, so that a saved ruleset with this table
-// leaves DNS working on a machine that boots without a tunnel.
+// It outlives both. It refuses a query only together with a routing rule or refusingLoopbackGroup, so that a saved
+// ruleset with this table leaves DNS working on a machine that boots without a tunnel.
 type refusalTable struct {
 	queryMatcher
 	multicastNames dnsCoverage
@@ -52,15 +55,17 @@ func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 		return append(loadConstant(encodeNative(mark)), &expr.Meta{Key: expr.MetaKeyMARK, Register: register, SourceRegister: true})
 	}
 	output, prerouting := t.newOutputChain("output_"+version, refusalStage), t.newPreroutingChain("prerouting_"+version, refusalStage)
-	// No rule precedes the routes to this machine. A server here gets no reply to its own queries, or has them inspected by a later rank.
-	output.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
+	isToLoopback, group := loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), encodeNative(refusingLoopbackGroup)
+	output.addRule(isToLoopback, loadMeta(expr.MetaKeyOIFGROUP).compare(expr.CmpOpNeq, group), applyVerdict(expr.VerdictAccept))
 	t.addOutputRules(output, func(ipVersion, byte) statement { return setMark(uninspectedMark) })
 	refuse := func(ipVersion, byte) statement { return setMark(refusedMark) }
 	t.addPreroutingRules(prerouting, refuse, refuse)
 	// This follows all destination NAT, and precedes the chains that change single bits of the mark.
 	const reroutePriority = -99
 	reroute := newBaseChain("reroute_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, reroutePriority)
-	reroute.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(uninspectedMark)...), setMark(refusedMark))
+	isUninspected := loadMeta(expr.MetaKeyMARK).equals(encodeNative(uninspectedMark)...)
+	reroute.addRule(isUninspected, isToLoopback, applyVerdict(expr.VerdictDrop))
+	reroute.addRule(isUninspected, setMark(refusedMark))
 	// A redirected query keeps its original destination if its table is deleted while the machine's firewall filters it.
 	postrouting := newBaseChain("postrouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPostrouting, untranslatePriority)
 	postrouting.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
@@ -103,6 +108,18 @@ func addRefusalRules() (err error) {
 	if err != nil {
 		return fmt.Errorf("add the routing rule with priority=%d: %w", refusalPriority, err)
 	}
+	return replaceLoopbackGroup(0, refusingLoopbackGroup)
+}
+
+// replaceLoopbackGroup leaves any other group than previous, which the administrator has chosen.
+func replaceLoopbackGroup(previous uint32, next int) error {
+	loopback, err := netlink.LinkByIndex(loopbackIndex)
+	if err == nil && loopback.Attrs().Group == previous {
+		err = netlink.LinkSetGroup(loopback, next)
+	}
+	if err != nil {
+		return fmt.Errorf("put the loopback device in group=%d: %w", next, err)
+	}
 	return nil
 }
 
@@ -138,5 +155,5 @@ func removeRefusal(interfaceName string) error {
 		for rule.Priority, rule.Family = refusalPriority, family; netlink.RuleDel(rule) == nil; {
 		}
 	}
-	return nil
+	return replaceLoopbackGroup(refusingLoopbackGroup, 0)
 }

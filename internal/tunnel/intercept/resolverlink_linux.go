@@ -23,7 +23,7 @@ const (
 	resolverPollInterval = 20 * time.Millisecond
 	// resolverRetryInterval separates the connections to a resolver process that keeps failing.
 	resolverRetryInterval = time.Second
-	// flushTimeout bounds how long a resolver process that hangs delays the tunnel's start or end.
+	// flushTimeout bounds how long a resolver process that hangs delays the tunnel's start, its end, or a change of state.
 	flushTimeout = 3 * time.Second
 	// supervisorCommand is the argument of the shell in startSupervised.
 	supervisorCommand = `eval "$SUPERVISOR_SCRIPT"`
@@ -202,14 +202,20 @@ func (l *resolverLink) disconnect() {
 	l.setAcknowledged(nil)
 }
 
-// Publish does not wait.
+// Publish waits as Flush does, because with an older state the resolver process would give a newly covered name its
+// public address after a crash of the tunnel. It does not wait while the previous state is unacknowledged, so a process
+// that hangs or is missing causes only one flushTimeout.
 func (l *resolverLink) Publish(state *resolverState) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	message := &resolverMessage{Kind: stateRequest, State: state, Executable: l.executable}
-	if !reflect.DeepEqual(message, l.latest) {
+	l.mutex.Lock()
+	isChanged, wasAcknowledged := !reflect.DeepEqual(message, l.latest), l.acknowledged == l.latest
+	if isChanged {
 		l.latest = message
 		notify(l.requests)
+	}
+	l.mutex.Unlock()
+	if isChanged && wasAcknowledged {
+		l.Flush()
 	}
 }
 

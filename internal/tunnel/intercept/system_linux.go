@@ -31,11 +31,10 @@ type linuxSystem struct {
 	// listeningPorts holds the TCP ports that the last SetRoutes has found.
 	listeningPorts []uint16
 	checks         routeChecks
-	// dns, handle and resolver are unset in the resolver process. state is nil before the first SetResolver.
+	// dns, handle and resolver are unset in the resolver process.
 	dns      *systemDNS
 	handle   deviceHandle
 	resolver *resolverLink
-	state    *resolverState
 }
 
 func openSystem(options Options) (_ device, _ system, err error) {
@@ -236,13 +235,9 @@ func (s *linuxSystem) ListNameServers() nameServers { return s.dns.ListNameServe
 
 func (s *linuxSystem) ReadSearchList() searchList { return s.dns.ReadSearchList() }
 
-// SetResolver waits for the resolver process only in its first call.
 func (s *linuxSystem) SetResolver(settings resolverSettings) error {
-	err, isFirstCall := s.dns.Reconcile(settings, s.linkIndex), s.state == nil
-	s.state = &resolverState{resolverVersion, s.options.Interface, s.options.Range, s.options.DNSListen, uint32(s.dns.rank), settings.coverage}
-	if s.resolver.Publish(s.state); isFirstCall {
-		s.resolver.Flush()
-	}
+	err := s.dns.Reconcile(settings, s.linkIndex)
+	s.resolver.Publish(&resolverState{resolverVersion, s.options.Interface, s.options.Range, s.options.DNSListen, uint32(s.dns.rank), settings.coverage})
 	return err
 }
 

@@ -1150,7 +1150,9 @@ type AuditFilter struct {
 	// If set, only stored events from this cluster time on.
 	FromMs int64 `protobuf:"varint,5,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	// If set, only stored events that precede it.
-	Before        *EventCursor `protobuf:"bytes,6,opt,name=before,proto3" json:"before,omitempty"`
+	Before *EventCursor `protobuf:"bytes,6,opt,name=before,proto3" json:"before,omitempty"`
+	// If set, only events of the circuits with these IDs. At most 10,000.
+	Circuits      []string `protobuf:"bytes,7,rep,name=circuits,proto3" json:"circuits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1225,13 @@ func (x *AuditFilter) GetFromMs() int64 {
 func (x *AuditFilter) GetBefore() *EventCursor {
 	if x != nil {
 		return x.Before
+	}
+	return nil
+}
+
+func (x *AuditFilter) GetCircuits() []string {
+	if x != nil {
+		return x.Circuits
 	}
 	return nil
 }
@@ -2192,14 +2201,15 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"blocksOnly\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x13\n" +
-	"\x11WatchAuditRequest\"\xb9\x01\n" +
+	"\x11WatchAuditRequest\"\xd5\x01\n" +
 	"\vAuditFilter\x12\x14\n" +
 	"\x05types\x18\x01 \x03(\tR\x05types\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
 	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x17\n" +
 	"\afrom_ms\x18\x05 \x01(\x03R\x06fromMs\x120\n" +
-	"\x06before\x18\x06 \x01(\v2\x18.holdfast.v1.EventCursorR\x06before\"b\n" +
+	"\x06before\x18\x06 \x01(\v2\x18.holdfast.v1.EventCursorR\x06before\x12\x1a\n" +
+	"\bcircuits\x18\a \x03(\tR\bcircuits\"b\n" +
 	"\vEventCursor\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1e\n" +

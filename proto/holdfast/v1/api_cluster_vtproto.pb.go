@@ -369,6 +369,11 @@ func (m *AuditFilter) CloneVT() *AuditFilter {
 		copy(tmpContainer, rhs)
 		r.Types = tmpContainer
 	}
+	if rhs := m.Circuits; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Circuits = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1160,6 +1165,15 @@ func (this *AuditFilter) EqualVT(that *AuditFilter) bool {
 	}
 	if !this.Before.EqualVT(that.Before) {
 		return false
+	}
+	if len(this.Circuits) != len(that.Circuits) {
+		return false
+	}
+	for i, vx := range this.Circuits {
+		vy := that.Circuits[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2639,6 +2653,15 @@ func (m *AuditFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Circuits) > 0 {
+		for iNdEx := len(m.Circuits) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Circuits[iNdEx])
+			copy(dAtA[i:], m.Circuits[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Circuits[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.Before != nil {
 		size, err := m.Before.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3855,6 +3878,12 @@ func (m *AuditFilter) SizeVT() (n int) {
 	if m.Before != nil {
 		l = m.Before.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Circuits) > 0 {
+		for _, s := range m.Circuits {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7024,6 +7053,38 @@ func (m *AuditFilter) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.Before.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Circuits", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Circuits = append(m.Circuits, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

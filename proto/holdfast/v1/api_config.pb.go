@@ -36,7 +36,10 @@ type ApplyRequest struct {
 	// Evaluates the transaction against this controller's state and changes nothing.
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// For dry_run.
-	MinIndex      uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MinIndex uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// For a transaction that the client derives from the cluster's state, and that may therefore differ in a retry.
+	// If nonzero, it is a hash of the client's input, and retries are compared by it instead of by transaction.
+	ContentHash   uint64 `protobuf:"fixed64,5,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +98,13 @@ func (x *ApplyRequest) GetDryRun() bool {
 func (x *ApplyRequest) GetMinIndex() uint64 {
 	if x != nil {
 		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *ApplyRequest) GetContentHash() uint64 {
+	if x != nil {
+		return x.ContentHash
 	}
 	return 0
 }
@@ -1016,7 +1026,7 @@ type ExplainStep struct {
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Set if the step failed: unknown_identity, unknown_service, not_enrolled, blocked,
 	// no_policy, no_router_policy, site_cut_off, offline, login_refused, id_token,
-	// never_hosted, unknown_host, ambiguous_host, not_addressable, host_down, no_path, network_down or lease_expired.
+	// never_hosted, unknown_host, invalid_host_name, not_addressable, host_down, no_path, network_down or lease_expired.
 	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	// What an operator can do about a failure.
 	NextStep      string `protobuf:"bytes,5,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
@@ -1412,13 +1422,14 @@ var File_holdfast_v1_api_config_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\n" +
-	"\x1choldfast/v1/api_config.proto\x12\vholdfast.v1\x1a\x1choldfast/v1/api_device.proto\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x17holdfast/v1/block.proto\x1a\x18holdfast/v1/config.proto\x1a\x17holdfast/v1/error.proto\"\x9f\x01\n" +
+	"\x1choldfast/v1/api_config.proto\x12\vholdfast.v1\x1a\x1choldfast/v1/api_device.proto\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x17holdfast/v1/block.proto\x1a\x18holdfast/v1/config.proto\x1a\x17holdfast/v1/error.proto\"\xc2\x01\n" +
 	"\fApplyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.holdfast.v1.TransactionR\vtransaction\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"\xf9\x01\n" +
+	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\x12!\n" +
+	"\fcontent_hash\x18\x05 \x01(\x06R\vcontentHash\"\xf9\x01\n" +
 	"\rApplyResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0eregion_durable\x18\x02 \x01(\bR\rregionDurable\x126\n" +

@@ -29,6 +29,7 @@ func (m *ApplyRequest) CloneVT() *ApplyRequest {
 	r.Transaction = m.Transaction.CloneVT()
 	r.DryRun = m.DryRun
 	r.MinIndex = m.MinIndex
+	r.ContentHash = m.ContentHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -508,6 +509,9 @@ func (this *ApplyRequest) EqualVT(that *ApplyRequest) bool {
 		return false
 	}
 	if this.MinIndex != that.MinIndex {
+		return false
+	}
+	if this.ContentHash != that.ContentHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1250,6 +1254,12 @@ func (m *ApplyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContentHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContentHash))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.MinIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
@@ -2535,6 +2545,9 @@ func (m *ApplyRequest) SizeVT() (n int) {
 	if m.MinIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
 	}
+	if m.ContentHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3201,6 +3214,16 @@ func (m *ApplyRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentHash", wireType)
+			}
+			m.ContentHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,4 +1,4 @@
-// What the console shows beyond ClusterStatus. No reply grows with the number of
+// What the console shows beyond ClusterStatus. Apart from GetLoad's, no reply grows with the number of
 // identities, edge routers or circuits. A list with a count is a page of up to 100 items, which
 // starts at the request's offsets[NAME], where NAME is the list's JSON name.
 
@@ -581,9 +581,15 @@ type NetworkSummary struct {
 	// Those of the offline services that may be online, at a router with no connection to this controller.
 	UnconfirmedServiceCount uint32 `protobuf:"varint,17,opt,name=unconfirmed_service_count,json=unconfirmedServiceCount,proto3" json:"unconfirmed_service_count,omitempty"`
 	// The link with the greatest round trip among those that are up, within a region or between two.
-	SlowestLink   *LinkStatus `protobuf:"bytes,90,opt,name=slowest_link,json=slowestLink,proto3" json:"slowest_link,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowestLink *LinkStatus `protobuf:"bytes,90,opt,name=slowest_link,json=slowestLink,proto3" json:"slowest_link,omitempty"`
+	// Services that are online, with a host that is down. A host that is disabled, or that policy no longer permits, is no fault.
+	DegradedServices     []*OfflineService `protobuf:"bytes,91,rep,name=degraded_services,json=degradedServices,proto3" json:"degraded_services,omitempty"`
+	DegradedServiceCount uint32            `protobuf:"varint,92,opt,name=degraded_service_count,json=degradedServiceCount,proto3" json:"degraded_service_count,omitempty"`
+	// Oldest first.
+	AvoidedNodes     []*AvoidedNode `protobuf:"bytes,93,rep,name=avoided_nodes,json=avoidedNodes,proto3" json:"avoided_nodes,omitempty"`
+	AvoidedNodeCount uint32         `protobuf:"varint,94,opt,name=avoided_node_count,json=avoidedNodeCount,proto3" json:"avoided_node_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NetworkSummary) Reset() {
@@ -742,6 +748,139 @@ func (x *NetworkSummary) GetSlowestLink() *LinkStatus {
 	return nil
 }
 
+func (x *NetworkSummary) GetDegradedServices() []*OfflineService {
+	if x != nil {
+		return x.DegradedServices
+	}
+	return nil
+}
+
+func (x *NetworkSummary) GetDegradedServiceCount() uint32 {
+	if x != nil {
+		return x.DegradedServiceCount
+	}
+	return 0
+}
+
+func (x *NetworkSummary) GetAvoidedNodes() []*AvoidedNode {
+	if x != nil {
+		return x.AvoidedNodes
+	}
+	return nil
+}
+
+func (x *NetworkSummary) GetAvoidedNodeCount() uint32 {
+	if x != nil {
+		return x.AvoidedNodeCount
+	}
+	return 0
+}
+
+// AvoidedNode is a node or a link that gets new work only if nothing else can take it.
+type AvoidedNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// host, router, controller, or link for the links from reporters to the router with name.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// A phrase, such as "its process stalls".
+	Cause    string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	NextStep string `protobuf:"bytes,4,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	AgeMs    int64  `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The mean time beyond the usual round trip.
+	DelayMs uint32 `protobuf:"varint,6,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// The first 3 of the routers that avoid it.
+	Reporters     []string `protobuf:"bytes,7,rep,name=reporters,proto3" json:"reporters,omitempty"`
+	ReporterCount uint32   `protobuf:"varint,8,opt,name=reporter_count,json=reporterCount,proto3" json:"reporter_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AvoidedNode) Reset() {
+	*x = AvoidedNode{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AvoidedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AvoidedNode) ProtoMessage() {}
+
+func (x *AvoidedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AvoidedNode.ProtoReflect.Descriptor instead.
+func (*AvoidedNode) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AvoidedNode) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *AvoidedNode) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AvoidedNode) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *AvoidedNode) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+func (x *AvoidedNode) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *AvoidedNode) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *AvoidedNode) GetReporters() []string {
+	if x != nil {
+		return x.Reporters
+	}
+	return nil
+}
+
+func (x *AvoidedNode) GetReporterCount() uint32 {
+	if x != nil {
+		return x.ReporterCount
+	}
+	return 0
+}
+
 // Connectivity says whether routers and links let devices connect. ClusterStatus has the lease.
 type Connectivity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -769,7 +908,7 @@ type Connectivity struct {
 
 func (x *Connectivity) Reset() {
 	*x = Connectivity{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +920,7 @@ func (x *Connectivity) String() string {
 func (*Connectivity) ProtoMessage() {}
 
 func (x *Connectivity) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +933,7 @@ func (x *Connectivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connectivity.ProtoReflect.Descriptor instead.
 func (*Connectivity) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Connectivity) GetState() ConnectivityState {
@@ -903,7 +1042,7 @@ type RouterSummary struct {
 
 func (x *RouterSummary) Reset() {
 	*x = RouterSummary{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1054,7 @@ func (x *RouterSummary) String() string {
 func (*RouterSummary) ProtoMessage() {}
 
 func (x *RouterSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1067,7 @@ func (x *RouterSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterSummary.ProtoReflect.Descriptor instead.
 func (*RouterSummary) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RouterSummary) GetName() string {
@@ -1010,13 +1149,15 @@ type RegionSummary struct {
 	DegradedEdgeCount uint32 `protobuf:"varint,4,opt,name=degraded_edge_count,json=degradedEdgeCount,proto3" json:"degraded_edge_count,omitempty"`
 	OfflineEdgeCount  uint32 `protobuf:"varint,5,opt,name=offline_edge_count,json=offlineEdgeCount,proto3" json:"offline_edge_count,omitempty"`
 	DeviceCount       uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The open circuits that start at the region's routers.
+	CircuitCount  uint32 `protobuf:"varint,7,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionSummary) Reset() {
 	*x = RegionSummary{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1169,7 @@ func (x *RegionSummary) String() string {
 func (*RegionSummary) ProtoMessage() {}
 
 func (x *RegionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1182,7 @@ func (x *RegionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSummary.ProtoReflect.Descriptor instead.
 func (*RegionSummary) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionSummary) GetName() string {
@@ -1086,6 +1227,13 @@ func (x *RegionSummary) GetDeviceCount() uint32 {
 	return 0
 }
 
+func (x *RegionSummary) GetCircuitCount() uint32 {
+	if x != nil {
+		return x.CircuitCount
+	}
+	return 0
+}
+
 // RegionLink aggregates the links between two regions.
 type RegionLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1103,7 +1251,7 @@ type RegionLink struct {
 
 func (x *RegionLink) Reset() {
 	*x = RegionLink{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1263,7 @@ func (x *RegionLink) String() string {
 func (*RegionLink) ProtoMessage() {}
 
 func (x *RegionLink) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1276,7 @@ func (x *RegionLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLink.ProtoReflect.Descriptor instead.
 func (*RegionLink) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionLink) GetFrom() uint32 {
@@ -1178,16 +1326,18 @@ type OfflineService struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Terminators that are offline or disabled.
 	TerminatorCount uint32 `protobuf:"varint,2,opt,name=terminator_count,json=terminatorCount,proto3" json:"terminator_count,omitempty"`
-	// The first 3.
-	Hosts         []*ServiceHost `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	HostCount     uint32         `protobuf:"varint,4,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The first 3, those that are unreachable first.
+	Hosts     []*ServiceHost `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	HostCount uint32         `protobuf:"varint,4,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	// The hosts that take new circuits from other sites.
+	OnlineHostCount uint32 `protobuf:"varint,5,opt,name=online_host_count,json=onlineHostCount,proto3" json:"online_host_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OfflineService) Reset() {
 	*x = OfflineService{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1349,7 @@ func (x *OfflineService) String() string {
 func (*OfflineService) ProtoMessage() {}
 
 func (x *OfflineService) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1362,7 @@ func (x *OfflineService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfflineService.ProtoReflect.Descriptor instead.
 func (*OfflineService) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OfflineService) GetName() string {
@@ -1243,6 +1393,13 @@ func (x *OfflineService) GetHostCount() uint32 {
 	return 0
 }
 
+func (x *OfflineService) GetOnlineHostCount() uint32 {
+	if x != nil {
+		return x.OnlineHostCount
+	}
+	return 0
+}
+
 // ServiceHost is an identity that hosts or has hosted a service, or a terminator that a router hosts.
 type ServiceHost struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,7 +1420,7 @@ type ServiceHost struct {
 
 func (x *ServiceHost) Reset() {
 	*x = ServiceHost{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1432,7 @@ func (x *ServiceHost) String() string {
 func (*ServiceHost) ProtoMessage() {}
 
 func (x *ServiceHost) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1445,7 @@ func (x *ServiceHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHost.ProtoReflect.Descriptor instead.
 func (*ServiceHost) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServiceHost) GetName() string {
@@ -1345,7 +1502,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1514,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1527,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetService() string {
@@ -1409,7 +1566,7 @@ type DescribeIdentityRequest struct {
 
 func (x *DescribeIdentityRequest) Reset() {
 	*x = DescribeIdentityRequest{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1578,7 @@ func (x *DescribeIdentityRequest) String() string {
 func (*DescribeIdentityRequest) ProtoMessage() {}
 
 func (x *DescribeIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1591,7 @@ func (x *DescribeIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeIdentityRequest.ProtoReflect.Descriptor instead.
 func (*DescribeIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeIdentityRequest) GetName() string {
@@ -1490,7 +1647,7 @@ type IdentityDescription struct {
 
 func (x *IdentityDescription) Reset() {
 	*x = IdentityDescription{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1659,7 @@ func (x *IdentityDescription) String() string {
 func (*IdentityDescription) ProtoMessage() {}
 
 func (x *IdentityDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1672,7 @@ func (x *IdentityDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityDescription.ProtoReflect.Descriptor instead.
 func (*IdentityDescription) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdentityDescription) GetIndex() uint64 {
@@ -1578,7 +1735,7 @@ type DescribeServiceRequest struct {
 
 func (x *DescribeServiceRequest) Reset() {
 	*x = DescribeServiceRequest{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1747,7 @@ func (x *DescribeServiceRequest) String() string {
 func (*DescribeServiceRequest) ProtoMessage() {}
 
 func (x *DescribeServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1760,7 @@ func (x *DescribeServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeServiceRequest.ProtoReflect.Descriptor instead.
 func (*DescribeServiceRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeServiceRequest) GetName() string {
@@ -1649,7 +1806,7 @@ type ServiceDescription struct {
 
 func (x *ServiceDescription) Reset() {
 	*x = ServiceDescription{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1818,7 @@ func (x *ServiceDescription) String() string {
 func (*ServiceDescription) ProtoMessage() {}
 
 func (x *ServiceDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1831,7 @@ func (x *ServiceDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceDescription.ProtoReflect.Descriptor instead.
 func (*ServiceDescription) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceDescription) GetIndex() uint64 {
@@ -1767,7 +1924,7 @@ type DescribeRouterRequest struct {
 
 func (x *DescribeRouterRequest) Reset() {
 	*x = DescribeRouterRequest{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1936,7 @@ func (x *DescribeRouterRequest) String() string {
 func (*DescribeRouterRequest) ProtoMessage() {}
 
 func (x *DescribeRouterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1949,7 @@ func (x *DescribeRouterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRouterRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRouterRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DescribeRouterRequest) GetName() string {
@@ -1845,7 +2002,7 @@ type RouterDescription struct {
 
 func (x *RouterDescription) Reset() {
 	*x = RouterDescription{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2014,7 @@ func (x *RouterDescription) String() string {
 func (*RouterDescription) ProtoMessage() {}
 
 func (x *RouterDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2027,7 @@ func (x *RouterDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterDescription.ProtoReflect.Descriptor instead.
 func (*RouterDescription) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RouterDescription) GetIndex() uint64 {
@@ -1960,14 +2117,16 @@ type ListEventsResponse struct {
 	// Whether the filter selects older events too.
 	Truncated bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// A sentence for each part of the period whose records were lost or deleted.
-	Gaps          []string `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []string `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Only in the page's data: for circuits in events, the ends and losses that follow the filter's cursor, newest first.
+	LaterEvents   []*AuditEvent `protobuf:"bytes,6,rep,name=later_events,json=laterEvents,proto3" json:"later_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2138,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2151,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListEventsResponse) GetEvents() []*AuditEvent {
@@ -2030,6 +2189,270 @@ func (x *ListEventsResponse) GetGaps() []string {
 	return nil
 }
 
+func (x *ListEventsResponse) GetLaterEvents() []*AuditEvent {
+	if x != nil {
+		return x.LaterEvents
+	}
+	return nil
+}
+
+type GetLoadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The period before now whose connects are counted. From 1 ms to 1 hour.
+	SinceMs       int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLoadRequest) Reset() {
+	*x = GetLoadRequest{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLoadRequest) ProtoMessage() {}
+
+func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
+func (*GetLoadRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetLoadRequest) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+// GetLoadResponse counts the circuits that one controller owns or has logged. The Go client adds up all that it reaches.
+type GetLoadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every link, in name order.
+	Links []*LinkLoad `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	// The services with a count above 0, in name order.
+	Services []*ServiceLoad `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
+	// As in ListEventsResponse.
+	Controllers          []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	UnreachedControllers []string `protobuf:"bytes,4,rep,name=unreached_controllers,json=unreachedControllers,proto3" json:"unreached_controllers,omitempty"`
+	Gaps                 []string `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *GetLoadResponse) Reset() {
+	*x = GetLoadResponse{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLoadResponse) ProtoMessage() {}
+
+func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
+func (*GetLoadResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetLoadResponse) GetLinks() []*LinkLoad {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *GetLoadResponse) GetServices() []*ServiceLoad {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *GetLoadResponse) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+func (x *GetLoadResponse) GetUnreachedControllers() []string {
+	if x != nil {
+		return x.UnreachedControllers
+	}
+	return nil
+}
+
+func (x *GetLoadResponse) GetGaps() []string {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+type LinkLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Link  *LinkStatus            `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	// The open circuits whose route crosses the link.
+	CircuitCount uint32 `protobuf:"varint,2,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
+	// Whether it joins two edge routers. Controllers know such a link only from its circuits, so it has no round trip.
+	IsDirect      bool `protobuf:"varint,3,opt,name=is_direct,json=isDirect,proto3" json:"is_direct,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkLoad) Reset() {
+	*x = LinkLoad{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkLoad) ProtoMessage() {}
+
+func (x *LinkLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkLoad.ProtoReflect.Descriptor instead.
+func (*LinkLoad) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LinkLoad) GetLink() *LinkStatus {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *LinkLoad) GetCircuitCount() uint32 {
+	if x != nil {
+		return x.CircuitCount
+	}
+	return 0
+}
+
+func (x *LinkLoad) GetIsDirect() bool {
+	if x != nil {
+		return x.IsDirect
+	}
+	return false
+}
+
+type ServiceLoad struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CircuitCount uint32                 `protobuf:"varint,2,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
+	// Circuits that opened in the period.
+	ConnectCount uint32 `protobuf:"varint,3,opt,name=connect_count,json=connectCount,proto3" json:"connect_count,omitempty"`
+	// Circuits that ended in the period with another reason than CLOSED or RESET.
+	AbortedCount  uint32 `protobuf:"varint,4,opt,name=aborted_count,json=abortedCount,proto3" json:"aborted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceLoad) Reset() {
+	*x = ServiceLoad{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceLoad) ProtoMessage() {}
+
+func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
+func (*ServiceLoad) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ServiceLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceLoad) GetCircuitCount() uint32 {
+	if x != nil {
+		return x.CircuitCount
+	}
+	return 0
+}
+
+func (x *ServiceLoad) GetConnectCount() uint32 {
+	if x != nil {
+		return x.ConnectCount
+	}
+	return 0
+}
+
+func (x *ServiceLoad) GetAbortedCount() uint32 {
+	if x != nil {
+		return x.AbortedCount
+	}
+	return 0
+}
+
 type ListCallersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its types and limit are ignored.
@@ -2044,7 +2467,7 @@ type ListCallersRequest struct {
 
 func (x *ListCallersRequest) Reset() {
 	*x = ListCallersRequest{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[21]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2479,7 @@ func (x *ListCallersRequest) String() string {
 func (*ListCallersRequest) ProtoMessage() {}
 
 func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[21]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2492,7 @@ func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallersRequest.ProtoReflect.Descriptor instead.
 func (*ListCallersRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListCallersRequest) GetFilter() *AuditFilter {
@@ -2115,7 +2538,7 @@ type ListCallersResponse struct {
 
 func (x *ListCallersResponse) Reset() {
 	*x = ListCallersResponse{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[22]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2550,7 @@ func (x *ListCallersResponse) String() string {
 func (*ListCallersResponse) ProtoMessage() {}
 
 func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[22]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2563,7 @@ func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallersResponse.ProtoReflect.Descriptor instead.
 func (*ListCallersResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListCallersResponse) GetEvents() []*AuditEvent {
@@ -2207,14 +2630,16 @@ type SearchRequest struct {
 	Query    string `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	MinIndex uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// The names are those of Kind, such as KIND_IDENTITY.
-	Offsets       map[string]uint32 `protobuf:"bytes,3,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Offsets map[string]uint32 `protobuf:"bytes,3,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// If set, only objects with this one of SearchMatch.flags.
+	Flag          string `protobuf:"bytes,4,opt,name=flag,proto3" json:"flag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[23]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2651,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[23]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2664,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -2263,6 +2688,13 @@ func (x *SearchRequest) GetOffsets() map[string]uint32 {
 	return nil
 }
 
+func (x *SearchRequest) GetFlag() string {
+	if x != nil {
+		return x.Flag
+	}
+	return ""
+}
+
 type SearchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -2274,7 +2706,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[24]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2718,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[24]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2731,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SearchResponse) GetIndex() uint64 {
@@ -2320,7 +2752,7 @@ type SearchGroup struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Kind       Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=holdfast.v1.Kind" json:"kind,omitempty"`
 	MatchCount uint32                 `protobuf:"varint,2,opt,name=match_count,json=matchCount,proto3" json:"match_count,omitempty"`
-	// Shorter names first, then in name order.
+	// A name that equals the query first, then in name order.
 	Matches       []*SearchMatch `protobuf:"bytes,3,rep,name=matches,proto3" json:"matches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2328,7 +2760,7 @@ type SearchGroup struct {
 
 func (x *SearchGroup) Reset() {
 	*x = SearchGroup{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[25]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2772,7 @@ func (x *SearchGroup) String() string {
 func (*SearchGroup) ProtoMessage() {}
 
 func (x *SearchGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[25]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2785,7 @@ func (x *SearchGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchGroup.ProtoReflect.Descriptor instead.
 func (*SearchGroup) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SearchGroup) GetKind() Kind {
@@ -2381,7 +2813,7 @@ type SearchMatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Attributes []string               `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	// Any of: admin, blocked, not enrolled, transit, draining, offline, never hosted, never seen.
+	// Any of: admin, blocked, not enrolled, transit, draining, offline, degraded, never hosted, never seen, or the state of a router that is not online.
 	Flags         []string `protobuf:"bytes,3,rep,name=flags,proto3" json:"flags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2389,7 +2821,7 @@ type SearchMatch struct {
 
 func (x *SearchMatch) Reset() {
 	*x = SearchMatch{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[26]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2833,7 @@ func (x *SearchMatch) String() string {
 func (*SearchMatch) ProtoMessage() {}
 
 func (x *SearchMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[26]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2846,7 @@ func (x *SearchMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchMatch.ProtoReflect.Descriptor instead.
 func (*SearchMatch) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SearchMatch) GetName() string {
@@ -2474,7 +2906,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x0fhosted_services\x18\x03 \x03(\tR\x0ehostedServices\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x97\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x84\t\n" +
 	"\x0eNetworkSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -2496,7 +2928,20 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x17unenrolled_router_count\x18\x0f \x01(\rR\x15unenrolledRouterCount\x12.\n" +
 	"\averdict\x18\x10 \x01(\v2\x14.holdfast.v1.VerdictR\averdict\x12:\n" +
 	"\x19unconfirmed_service_count\x18\x11 \x01(\rR\x17unconfirmedServiceCount\x12:\n" +
-	"\fslowest_link\x18Z \x01(\v2\x17.holdfast.v1.LinkStatusR\vslowestLink\"\x8a\x04\n" +
+	"\fslowest_link\x18Z \x01(\v2\x17.holdfast.v1.LinkStatusR\vslowestLink\x12H\n" +
+	"\x11degraded_services\x18[ \x03(\v2\x1b.holdfast.v1.OfflineServiceR\x10degradedServices\x124\n" +
+	"\x16degraded_service_count\x18\\ \x01(\rR\x14degradedServiceCount\x12=\n" +
+	"\ravoided_nodes\x18] \x03(\v2\x18.holdfast.v1.AvoidedNodeR\favoidedNodes\x12,\n" +
+	"\x12avoided_node_count\x18^ \x01(\rR\x10avoidedNodeCount\"\xdf\x01\n" +
+	"\vAvoidedNode\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1b\n" +
+	"\tnext_step\x18\x04 \x01(\tR\bnextStep\x12\x15\n" +
+	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\x12\x19\n" +
+	"\bdelay_ms\x18\x06 \x01(\rR\adelayMs\x12\x1c\n" +
+	"\treporters\x18\a \x03(\tR\treporters\x12%\n" +
+	"\x0ereporter_count\x18\b \x01(\rR\rreporterCount\"\x8a\x04\n" +
 	"\fConnectivity\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.holdfast.v1.ConnectivityStateR\x05state\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
@@ -2524,14 +2969,15 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\flast_seen_ms\x18\t \x01(\x03R\n" +
 	"lastSeenMs\x12\x14\n" +
 	"\x05state\x18\n" +
-	" \x01(\tR\x05state\"\x95\x02\n" +
+	" \x01(\tR\x05state\"\xba\x02\n" +
 	"\rRegionSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12C\n" +
 	"\x0ftransit_routers\x18\x02 \x03(\v2\x1a.holdfast.v1.RouterSummaryR\x0etransitRouters\x12*\n" +
 	"\x11online_edge_count\x18\x03 \x01(\rR\x0fonlineEdgeCount\x12.\n" +
 	"\x13degraded_edge_count\x18\x04 \x01(\rR\x11degradedEdgeCount\x12,\n" +
 	"\x12offline_edge_count\x18\x05 \x01(\rR\x10offlineEdgeCount\x12!\n" +
-	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\"\xc2\x01\n" +
+	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\x12#\n" +
+	"\rcircuit_count\x18\a \x01(\rR\fcircuitCount\"\xc2\x01\n" +
 	"\n" +
 	"RegionLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
@@ -2540,13 +2986,14 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"link_count\x18\x03 \x01(\rR\tlinkCount\x12\"\n" +
 	"\rup_link_count\x18\x04 \x01(\rR\vupLinkCount\x12\"\n" +
 	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12)\n" +
-	"\x11max_round_trip_us\x18\x06 \x01(\rR\x0emaxRoundTripUs\"\x9e\x01\n" +
+	"\x11max_round_trip_us\x18\x06 \x01(\rR\x0emaxRoundTripUs\"\xca\x01\n" +
 	"\x0eOfflineService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10terminator_count\x18\x02 \x01(\rR\x0fterminatorCount\x12.\n" +
 	"\x05hosts\x18\x03 \x03(\v2\x18.holdfast.v1.ServiceHostR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x04 \x01(\rR\thostCount\"\xa0\x01\n" +
+	"host_count\x18\x04 \x01(\rR\thostCount\x12*\n" +
+	"\x11online_host_count\x18\x05 \x01(\rR\x0fonlineHostCount\"\xa0\x01\n" +
 	"\vServiceHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
@@ -2623,13 +3070,31 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\bservices\x18\t \x03(\v2\x12.holdfast.v1.GrantR\bservices\x12#\n" +
 	"\rservice_count\x18\n" +
 	" \x01(\rR\fserviceCount\x12.\n" +
-	"\averdict\x18\v \x01(\v2\x14.holdfast.v1.VerdictR\averdict\"\xce\x01\n" +
+	"\averdict\x18\v \x01(\v2\x14.holdfast.v1.VerdictR\averdict\"\x8a\x02\n" +
 	"\x12ListEventsResponse\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.holdfast.v1.AuditEventR\x06events\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x123\n" +
 	"\x15unreached_controllers\x18\x03 \x03(\tR\x14unreachedControllers\x12\x1c\n" +
 	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x12\x12\n" +
-	"\x04gaps\x18\x05 \x03(\tR\x04gaps\"r\n" +
+	"\x04gaps\x18\x05 \x03(\tR\x04gaps\x12:\n" +
+	"\flater_events\x18\x06 \x03(\v2\x17.holdfast.v1.AuditEventR\vlaterEvents\"+\n" +
+	"\x0eGetLoadRequest\x12\x19\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\"\xdf\x01\n" +
+	"\x0fGetLoadResponse\x12+\n" +
+	"\x05links\x18\x01 \x03(\v2\x15.holdfast.v1.LinkLoadR\x05links\x124\n" +
+	"\bservices\x18\x02 \x03(\v2\x18.holdfast.v1.ServiceLoadR\bservices\x12 \n" +
+	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x123\n" +
+	"\x15unreached_controllers\x18\x04 \x03(\tR\x14unreachedControllers\x12\x12\n" +
+	"\x04gaps\x18\x05 \x03(\tR\x04gaps\"y\n" +
+	"\bLinkLoad\x12+\n" +
+	"\x04link\x18\x01 \x01(\v2\x17.holdfast.v1.LinkStatusR\x04link\x12#\n" +
+	"\rcircuit_count\x18\x02 \x01(\rR\fcircuitCount\x12\x1b\n" +
+	"\tis_direct\x18\x03 \x01(\bR\bisDirect\"\x90\x01\n" +
+	"\vServiceLoad\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rcircuit_count\x18\x02 \x01(\rR\fcircuitCount\x12#\n" +
+	"\rconnect_count\x18\x03 \x01(\rR\fconnectCount\x12#\n" +
+	"\raborted_count\x18\x04 \x01(\rR\fabortedCount\"r\n" +
 	"\x12ListCallersRequest\x120\n" +
 	"\x06filter\x18\x01 \x01(\v2\x18.holdfast.v1.AuditFilterR\x06filter\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -2642,11 +3107,12 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\fcaller_count\x18\x05 \x01(\rR\vcallerCount\x12(\n" +
 	"\x10is_count_partial\x18\x06 \x01(\bR\x0eisCountPartial\x12D\n" +
 	"\x11spanning_circuits\x18\a \x03(\v2\x17.holdfast.v1.AuditEventR\x10spanningCircuits\x124\n" +
-	"\x16spanning_circuit_count\x18\b \x01(\rR\x14spanningCircuitCount\"\xc1\x01\n" +
+	"\x16spanning_circuit_count\x18\b \x01(\rR\x14spanningCircuitCount\"\xd5\x01\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12A\n" +
-	"\aoffsets\x18\x03 \x03(\v2'.holdfast.v1.SearchRequest.OffsetsEntryR\aoffsets\x1a:\n" +
+	"\aoffsets\x18\x03 \x03(\v2'.holdfast.v1.SearchRequest.OffsetsEntryR\aoffsets\x12\x12\n" +
+	"\x04flag\x18\x04 \x01(\tR\x04flag\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"X\n" +
@@ -2681,7 +3147,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x19SERVICE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14SERVICE_STATE_ONLINE\x10\x01\x12\x19\n" +
 	"\x15SERVICE_STATE_OFFLINE\x10\x02\x12\x1e\n" +
-	"\x1aSERVICE_STATE_NEVER_HOSTED\x10\x032\x93\x05\n" +
+	"\x1aSERVICE_STATE_NEVER_HOSTED\x10\x032\xd9\x05\n" +
 	"\x0eConsoleService\x12M\n" +
 	"\n" +
 	"GetHistory\x12\x1e.holdfast.v1.GetHistoryRequest\x1a\x1f.holdfast.v1.GetHistoryResponse\x12I\n" +
@@ -2693,7 +3159,8 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x0eDescribeRouter\x12\".holdfast.v1.DescribeRouterRequest\x1a\x1e.holdfast.v1.RouterDescription\x12G\n" +
 	"\n" +
 	"ListEvents\x12\x18.holdfast.v1.AuditFilter\x1a\x1f.holdfast.v1.ListEventsResponse\x12P\n" +
-	"\vListCallers\x12\x1f.holdfast.v1.ListCallersRequest\x1a .holdfast.v1.ListCallersResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\vListCallers\x12\x1f.holdfast.v1.ListCallersRequest\x1a .holdfast.v1.ListCallersResponse\x12D\n" +
+	"\aGetLoad\x12\x1b.holdfast.v1.GetLoadRequest\x1a\x1c.holdfast.v1.GetLoadResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_console_proto_rawDescOnce sync.Once
@@ -2708,7 +3175,7 @@ func file_holdfast_v1_api_console_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_api_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_holdfast_v1_api_console_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_holdfast_v1_api_console_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_holdfast_v1_api_console_proto_goTypes = []any{
 	(ConnectivityState)(0),          // 0: holdfast.v1.ConnectivityState
 	(RouterHealth)(0),               // 1: holdfast.v1.RouterHealth
@@ -2720,110 +3187,123 @@ var file_holdfast_v1_api_console_proto_goTypes = []any{
 	(*OperationSample)(nil),         // 7: holdfast.v1.OperationSample
 	(*GetNetworkRequest)(nil),       // 8: holdfast.v1.GetNetworkRequest
 	(*NetworkSummary)(nil),          // 9: holdfast.v1.NetworkSummary
-	(*Connectivity)(nil),            // 10: holdfast.v1.Connectivity
-	(*RouterSummary)(nil),           // 11: holdfast.v1.RouterSummary
-	(*RegionSummary)(nil),           // 12: holdfast.v1.RegionSummary
-	(*RegionLink)(nil),              // 13: holdfast.v1.RegionLink
-	(*OfflineService)(nil),          // 14: holdfast.v1.OfflineService
-	(*ServiceHost)(nil),             // 15: holdfast.v1.ServiceHost
-	(*Grant)(nil),                   // 16: holdfast.v1.Grant
-	(*DescribeIdentityRequest)(nil), // 17: holdfast.v1.DescribeIdentityRequest
-	(*IdentityDescription)(nil),     // 18: holdfast.v1.IdentityDescription
-	(*DescribeServiceRequest)(nil),  // 19: holdfast.v1.DescribeServiceRequest
-	(*ServiceDescription)(nil),      // 20: holdfast.v1.ServiceDescription
-	(*DescribeRouterRequest)(nil),   // 21: holdfast.v1.DescribeRouterRequest
-	(*RouterDescription)(nil),       // 22: holdfast.v1.RouterDescription
-	(*ListEventsResponse)(nil),      // 23: holdfast.v1.ListEventsResponse
-	(*ListCallersRequest)(nil),      // 24: holdfast.v1.ListCallersRequest
-	(*ListCallersResponse)(nil),     // 25: holdfast.v1.ListCallersResponse
-	(*SearchRequest)(nil),           // 26: holdfast.v1.SearchRequest
-	(*SearchResponse)(nil),          // 27: holdfast.v1.SearchResponse
-	(*SearchGroup)(nil),             // 28: holdfast.v1.SearchGroup
-	(*SearchMatch)(nil),             // 29: holdfast.v1.SearchMatch
-	nil,                             // 30: holdfast.v1.GetHistoryRequest.AfterMsEntry
-	nil,                             // 31: holdfast.v1.GetNetworkRequest.OffsetsEntry
-	nil,                             // 32: holdfast.v1.DescribeIdentityRequest.OffsetsEntry
-	nil,                             // 33: holdfast.v1.DescribeServiceRequest.OffsetsEntry
-	nil,                             // 34: holdfast.v1.DescribeRouterRequest.OffsetsEntry
-	nil,                             // 35: holdfast.v1.SearchRequest.OffsetsEntry
-	(*Verdict)(nil),                 // 36: holdfast.v1.Verdict
-	(*LinkStatus)(nil),              // 37: holdfast.v1.LinkStatus
-	(*Identity)(nil),                // 38: holdfast.v1.Identity
-	(*ExplainResponse)(nil),         // 39: holdfast.v1.ExplainResponse
-	(*Service)(nil),                 // 40: holdfast.v1.Service
-	(*Policy)(nil),                  // 41: holdfast.v1.Policy
-	(*RouterStatus)(nil),            // 42: holdfast.v1.RouterStatus
-	(*DeviceStatus)(nil),            // 43: holdfast.v1.DeviceStatus
-	(*AuditEvent)(nil),              // 44: holdfast.v1.AuditEvent
-	(*AuditFilter)(nil),             // 45: holdfast.v1.AuditFilter
-	(Kind)(0),                       // 46: holdfast.v1.Kind
+	(*AvoidedNode)(nil),             // 10: holdfast.v1.AvoidedNode
+	(*Connectivity)(nil),            // 11: holdfast.v1.Connectivity
+	(*RouterSummary)(nil),           // 12: holdfast.v1.RouterSummary
+	(*RegionSummary)(nil),           // 13: holdfast.v1.RegionSummary
+	(*RegionLink)(nil),              // 14: holdfast.v1.RegionLink
+	(*OfflineService)(nil),          // 15: holdfast.v1.OfflineService
+	(*ServiceHost)(nil),             // 16: holdfast.v1.ServiceHost
+	(*Grant)(nil),                   // 17: holdfast.v1.Grant
+	(*DescribeIdentityRequest)(nil), // 18: holdfast.v1.DescribeIdentityRequest
+	(*IdentityDescription)(nil),     // 19: holdfast.v1.IdentityDescription
+	(*DescribeServiceRequest)(nil),  // 20: holdfast.v1.DescribeServiceRequest
+	(*ServiceDescription)(nil),      // 21: holdfast.v1.ServiceDescription
+	(*DescribeRouterRequest)(nil),   // 22: holdfast.v1.DescribeRouterRequest
+	(*RouterDescription)(nil),       // 23: holdfast.v1.RouterDescription
+	(*ListEventsResponse)(nil),      // 24: holdfast.v1.ListEventsResponse
+	(*GetLoadRequest)(nil),          // 25: holdfast.v1.GetLoadRequest
+	(*GetLoadResponse)(nil),         // 26: holdfast.v1.GetLoadResponse
+	(*LinkLoad)(nil),                // 27: holdfast.v1.LinkLoad
+	(*ServiceLoad)(nil),             // 28: holdfast.v1.ServiceLoad
+	(*ListCallersRequest)(nil),      // 29: holdfast.v1.ListCallersRequest
+	(*ListCallersResponse)(nil),     // 30: holdfast.v1.ListCallersResponse
+	(*SearchRequest)(nil),           // 31: holdfast.v1.SearchRequest
+	(*SearchResponse)(nil),          // 32: holdfast.v1.SearchResponse
+	(*SearchGroup)(nil),             // 33: holdfast.v1.SearchGroup
+	(*SearchMatch)(nil),             // 34: holdfast.v1.SearchMatch
+	nil,                             // 35: holdfast.v1.GetHistoryRequest.AfterMsEntry
+	nil,                             // 36: holdfast.v1.GetNetworkRequest.OffsetsEntry
+	nil,                             // 37: holdfast.v1.DescribeIdentityRequest.OffsetsEntry
+	nil,                             // 38: holdfast.v1.DescribeServiceRequest.OffsetsEntry
+	nil,                             // 39: holdfast.v1.DescribeRouterRequest.OffsetsEntry
+	nil,                             // 40: holdfast.v1.SearchRequest.OffsetsEntry
+	(*Verdict)(nil),                 // 41: holdfast.v1.Verdict
+	(*LinkStatus)(nil),              // 42: holdfast.v1.LinkStatus
+	(*Identity)(nil),                // 43: holdfast.v1.Identity
+	(*ExplainResponse)(nil),         // 44: holdfast.v1.ExplainResponse
+	(*Service)(nil),                 // 45: holdfast.v1.Service
+	(*Policy)(nil),                  // 46: holdfast.v1.Policy
+	(*RouterStatus)(nil),            // 47: holdfast.v1.RouterStatus
+	(*DeviceStatus)(nil),            // 48: holdfast.v1.DeviceStatus
+	(*AuditEvent)(nil),              // 49: holdfast.v1.AuditEvent
+	(*AuditFilter)(nil),             // 50: holdfast.v1.AuditFilter
+	(Kind)(0),                       // 51: holdfast.v1.Kind
 }
 var file_holdfast_v1_api_console_proto_depIdxs = []int32{
-	30, // 0: holdfast.v1.GetHistoryRequest.after_ms:type_name -> holdfast.v1.GetHistoryRequest.AfterMsEntry
+	35, // 0: holdfast.v1.GetHistoryRequest.after_ms:type_name -> holdfast.v1.GetHistoryRequest.AfterMsEntry
 	5,  // 1: holdfast.v1.GetHistoryResponse.histories:type_name -> holdfast.v1.ControllerHistory
 	6,  // 2: holdfast.v1.ControllerHistory.samples:type_name -> holdfast.v1.HistorySample
 	7,  // 3: holdfast.v1.HistorySample.login:type_name -> holdfast.v1.OperationSample
 	7,  // 4: holdfast.v1.HistorySample.dial:type_name -> holdfast.v1.OperationSample
-	31, // 5: holdfast.v1.GetNetworkRequest.offsets:type_name -> holdfast.v1.GetNetworkRequest.OffsetsEntry
-	12, // 6: holdfast.v1.NetworkSummary.regions:type_name -> holdfast.v1.RegionSummary
-	13, // 7: holdfast.v1.NetworkSummary.links:type_name -> holdfast.v1.RegionLink
-	11, // 8: holdfast.v1.NetworkSummary.faulty_routers:type_name -> holdfast.v1.RouterSummary
-	14, // 9: holdfast.v1.NetworkSummary.offline_services:type_name -> holdfast.v1.OfflineService
-	10, // 10: holdfast.v1.NetworkSummary.connectivity:type_name -> holdfast.v1.Connectivity
-	36, // 11: holdfast.v1.NetworkSummary.verdict:type_name -> holdfast.v1.Verdict
-	37, // 12: holdfast.v1.NetworkSummary.slowest_link:type_name -> holdfast.v1.LinkStatus
-	0,  // 13: holdfast.v1.Connectivity.state:type_name -> holdfast.v1.ConnectivityState
-	1,  // 14: holdfast.v1.RouterSummary.health:type_name -> holdfast.v1.RouterHealth
-	11, // 15: holdfast.v1.RegionSummary.transit_routers:type_name -> holdfast.v1.RouterSummary
-	15, // 16: holdfast.v1.OfflineService.hosts:type_name -> holdfast.v1.ServiceHost
-	2,  // 17: holdfast.v1.Grant.state:type_name -> holdfast.v1.ServiceState
-	32, // 18: holdfast.v1.DescribeIdentityRequest.offsets:type_name -> holdfast.v1.DescribeIdentityRequest.OffsetsEntry
-	38, // 19: holdfast.v1.IdentityDescription.identity:type_name -> holdfast.v1.Identity
-	39, // 20: holdfast.v1.IdentityDescription.explanation:type_name -> holdfast.v1.ExplainResponse
-	16, // 21: holdfast.v1.IdentityDescription.dial_grants:type_name -> holdfast.v1.Grant
-	16, // 22: holdfast.v1.IdentityDescription.bind_grants:type_name -> holdfast.v1.Grant
-	33, // 23: holdfast.v1.DescribeServiceRequest.offsets:type_name -> holdfast.v1.DescribeServiceRequest.OffsetsEntry
-	40, // 24: holdfast.v1.ServiceDescription.service:type_name -> holdfast.v1.Service
-	2,  // 25: holdfast.v1.ServiceDescription.state:type_name -> holdfast.v1.ServiceState
-	15, // 26: holdfast.v1.ServiceDescription.hosts:type_name -> holdfast.v1.ServiceHost
-	41, // 27: holdfast.v1.ServiceDescription.policies:type_name -> holdfast.v1.Policy
-	36, // 28: holdfast.v1.ServiceDescription.verdict:type_name -> holdfast.v1.Verdict
-	34, // 29: holdfast.v1.DescribeRouterRequest.offsets:type_name -> holdfast.v1.DescribeRouterRequest.OffsetsEntry
-	42, // 30: holdfast.v1.RouterDescription.status:type_name -> holdfast.v1.RouterStatus
-	11, // 31: holdfast.v1.RouterDescription.summary:type_name -> holdfast.v1.RouterSummary
-	37, // 32: holdfast.v1.RouterDescription.links:type_name -> holdfast.v1.LinkStatus
-	43, // 33: holdfast.v1.RouterDescription.devices:type_name -> holdfast.v1.DeviceStatus
-	16, // 34: holdfast.v1.RouterDescription.services:type_name -> holdfast.v1.Grant
-	36, // 35: holdfast.v1.RouterDescription.verdict:type_name -> holdfast.v1.Verdict
-	44, // 36: holdfast.v1.ListEventsResponse.events:type_name -> holdfast.v1.AuditEvent
-	45, // 37: holdfast.v1.ListCallersRequest.filter:type_name -> holdfast.v1.AuditFilter
-	44, // 38: holdfast.v1.ListCallersResponse.events:type_name -> holdfast.v1.AuditEvent
-	44, // 39: holdfast.v1.ListCallersResponse.spanning_circuits:type_name -> holdfast.v1.AuditEvent
-	35, // 40: holdfast.v1.SearchRequest.offsets:type_name -> holdfast.v1.SearchRequest.OffsetsEntry
-	28, // 41: holdfast.v1.SearchResponse.groups:type_name -> holdfast.v1.SearchGroup
-	46, // 42: holdfast.v1.SearchGroup.kind:type_name -> holdfast.v1.Kind
-	29, // 43: holdfast.v1.SearchGroup.matches:type_name -> holdfast.v1.SearchMatch
-	3,  // 44: holdfast.v1.ConsoleService.GetHistory:input_type -> holdfast.v1.GetHistoryRequest
-	8,  // 45: holdfast.v1.ConsoleService.GetNetwork:input_type -> holdfast.v1.GetNetworkRequest
-	26, // 46: holdfast.v1.ConsoleService.Search:input_type -> holdfast.v1.SearchRequest
-	17, // 47: holdfast.v1.ConsoleService.DescribeIdentity:input_type -> holdfast.v1.DescribeIdentityRequest
-	19, // 48: holdfast.v1.ConsoleService.DescribeService:input_type -> holdfast.v1.DescribeServiceRequest
-	21, // 49: holdfast.v1.ConsoleService.DescribeRouter:input_type -> holdfast.v1.DescribeRouterRequest
-	45, // 50: holdfast.v1.ConsoleService.ListEvents:input_type -> holdfast.v1.AuditFilter
-	24, // 51: holdfast.v1.ConsoleService.ListCallers:input_type -> holdfast.v1.ListCallersRequest
-	4,  // 52: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
-	9,  // 53: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
-	27, // 54: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
-	18, // 55: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
-	20, // 56: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
-	22, // 57: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
-	23, // 58: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
-	25, // 59: holdfast.v1.ConsoleService.ListCallers:output_type -> holdfast.v1.ListCallersResponse
-	52, // [52:60] is the sub-list for method output_type
-	44, // [44:52] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	36, // 5: holdfast.v1.GetNetworkRequest.offsets:type_name -> holdfast.v1.GetNetworkRequest.OffsetsEntry
+	13, // 6: holdfast.v1.NetworkSummary.regions:type_name -> holdfast.v1.RegionSummary
+	14, // 7: holdfast.v1.NetworkSummary.links:type_name -> holdfast.v1.RegionLink
+	12, // 8: holdfast.v1.NetworkSummary.faulty_routers:type_name -> holdfast.v1.RouterSummary
+	15, // 9: holdfast.v1.NetworkSummary.offline_services:type_name -> holdfast.v1.OfflineService
+	11, // 10: holdfast.v1.NetworkSummary.connectivity:type_name -> holdfast.v1.Connectivity
+	41, // 11: holdfast.v1.NetworkSummary.verdict:type_name -> holdfast.v1.Verdict
+	42, // 12: holdfast.v1.NetworkSummary.slowest_link:type_name -> holdfast.v1.LinkStatus
+	15, // 13: holdfast.v1.NetworkSummary.degraded_services:type_name -> holdfast.v1.OfflineService
+	10, // 14: holdfast.v1.NetworkSummary.avoided_nodes:type_name -> holdfast.v1.AvoidedNode
+	0,  // 15: holdfast.v1.Connectivity.state:type_name -> holdfast.v1.ConnectivityState
+	1,  // 16: holdfast.v1.RouterSummary.health:type_name -> holdfast.v1.RouterHealth
+	12, // 17: holdfast.v1.RegionSummary.transit_routers:type_name -> holdfast.v1.RouterSummary
+	16, // 18: holdfast.v1.OfflineService.hosts:type_name -> holdfast.v1.ServiceHost
+	2,  // 19: holdfast.v1.Grant.state:type_name -> holdfast.v1.ServiceState
+	37, // 20: holdfast.v1.DescribeIdentityRequest.offsets:type_name -> holdfast.v1.DescribeIdentityRequest.OffsetsEntry
+	43, // 21: holdfast.v1.IdentityDescription.identity:type_name -> holdfast.v1.Identity
+	44, // 22: holdfast.v1.IdentityDescription.explanation:type_name -> holdfast.v1.ExplainResponse
+	17, // 23: holdfast.v1.IdentityDescription.dial_grants:type_name -> holdfast.v1.Grant
+	17, // 24: holdfast.v1.IdentityDescription.bind_grants:type_name -> holdfast.v1.Grant
+	38, // 25: holdfast.v1.DescribeServiceRequest.offsets:type_name -> holdfast.v1.DescribeServiceRequest.OffsetsEntry
+	45, // 26: holdfast.v1.ServiceDescription.service:type_name -> holdfast.v1.Service
+	2,  // 27: holdfast.v1.ServiceDescription.state:type_name -> holdfast.v1.ServiceState
+	16, // 28: holdfast.v1.ServiceDescription.hosts:type_name -> holdfast.v1.ServiceHost
+	46, // 29: holdfast.v1.ServiceDescription.policies:type_name -> holdfast.v1.Policy
+	41, // 30: holdfast.v1.ServiceDescription.verdict:type_name -> holdfast.v1.Verdict
+	39, // 31: holdfast.v1.DescribeRouterRequest.offsets:type_name -> holdfast.v1.DescribeRouterRequest.OffsetsEntry
+	47, // 32: holdfast.v1.RouterDescription.status:type_name -> holdfast.v1.RouterStatus
+	12, // 33: holdfast.v1.RouterDescription.summary:type_name -> holdfast.v1.RouterSummary
+	42, // 34: holdfast.v1.RouterDescription.links:type_name -> holdfast.v1.LinkStatus
+	48, // 35: holdfast.v1.RouterDescription.devices:type_name -> holdfast.v1.DeviceStatus
+	17, // 36: holdfast.v1.RouterDescription.services:type_name -> holdfast.v1.Grant
+	41, // 37: holdfast.v1.RouterDescription.verdict:type_name -> holdfast.v1.Verdict
+	49, // 38: holdfast.v1.ListEventsResponse.events:type_name -> holdfast.v1.AuditEvent
+	49, // 39: holdfast.v1.ListEventsResponse.later_events:type_name -> holdfast.v1.AuditEvent
+	27, // 40: holdfast.v1.GetLoadResponse.links:type_name -> holdfast.v1.LinkLoad
+	28, // 41: holdfast.v1.GetLoadResponse.services:type_name -> holdfast.v1.ServiceLoad
+	42, // 42: holdfast.v1.LinkLoad.link:type_name -> holdfast.v1.LinkStatus
+	50, // 43: holdfast.v1.ListCallersRequest.filter:type_name -> holdfast.v1.AuditFilter
+	49, // 44: holdfast.v1.ListCallersResponse.events:type_name -> holdfast.v1.AuditEvent
+	49, // 45: holdfast.v1.ListCallersResponse.spanning_circuits:type_name -> holdfast.v1.AuditEvent
+	40, // 46: holdfast.v1.SearchRequest.offsets:type_name -> holdfast.v1.SearchRequest.OffsetsEntry
+	33, // 47: holdfast.v1.SearchResponse.groups:type_name -> holdfast.v1.SearchGroup
+	51, // 48: holdfast.v1.SearchGroup.kind:type_name -> holdfast.v1.Kind
+	34, // 49: holdfast.v1.SearchGroup.matches:type_name -> holdfast.v1.SearchMatch
+	3,  // 50: holdfast.v1.ConsoleService.GetHistory:input_type -> holdfast.v1.GetHistoryRequest
+	8,  // 51: holdfast.v1.ConsoleService.GetNetwork:input_type -> holdfast.v1.GetNetworkRequest
+	31, // 52: holdfast.v1.ConsoleService.Search:input_type -> holdfast.v1.SearchRequest
+	18, // 53: holdfast.v1.ConsoleService.DescribeIdentity:input_type -> holdfast.v1.DescribeIdentityRequest
+	20, // 54: holdfast.v1.ConsoleService.DescribeService:input_type -> holdfast.v1.DescribeServiceRequest
+	22, // 55: holdfast.v1.ConsoleService.DescribeRouter:input_type -> holdfast.v1.DescribeRouterRequest
+	50, // 56: holdfast.v1.ConsoleService.ListEvents:input_type -> holdfast.v1.AuditFilter
+	29, // 57: holdfast.v1.ConsoleService.ListCallers:input_type -> holdfast.v1.ListCallersRequest
+	25, // 58: holdfast.v1.ConsoleService.GetLoad:input_type -> holdfast.v1.GetLoadRequest
+	4,  // 59: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
+	9,  // 60: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
+	32, // 61: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
+	19, // 62: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
+	21, // 63: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
+	23, // 64: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
+	24, // 65: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
+	30, // 66: holdfast.v1.ConsoleService.ListCallers:output_type -> holdfast.v1.ListCallersResponse
+	26, // 67: holdfast.v1.ConsoleService.GetLoad:output_type -> holdfast.v1.GetLoadResponse
+	59, // [59:68] is the sub-list for method output_type
+	50, // [50:59] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_console_proto_init() }
@@ -2841,7 +3321,7 @@ func file_holdfast_v1_api_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_console_proto_rawDesc), len(file_holdfast_v1_api_console_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

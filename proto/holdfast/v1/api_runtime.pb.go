@@ -582,8 +582,10 @@ type LossPrediction struct {
 	StrandedDeviceCount uint32 `protobuf:"varint,7,opt,name=stranded_device_count,json=strandedDeviceCount,proto3" json:"stranded_device_count,omitempty"`
 	// Other services whose every surviving host also uses a router of a lost region, and so may be in that region.
 	PossiblyLostServices []string `protobuf:"bytes,8,rep,name=possibly_lost_services,json=possiblyLostServices,proto3" json:"possibly_lost_services,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The routers of the displaced devices, those with the most stranded ones first. A device counts at each of its routers.
+	DisplacedSites []*DisplacedSite `protobuf:"bytes,9,rep,name=displaced_sites,json=displacedSites,proto3" json:"displaced_sites,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LossPrediction) Reset() {
@@ -672,6 +674,74 @@ func (x *LossPrediction) GetPossiblyLostServices() []string {
 	return nil
 }
 
+func (x *LossPrediction) GetDisplacedSites() []*DisplacedSite {
+	if x != nil {
+		return x.DisplacedSites
+	}
+	return nil
+}
+
+type DisplacedSite struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Router string                 `protobuf:"bytes,1,opt,name=router,proto3" json:"router,omitempty"`
+	// As in LossPrediction.
+	DisplacedDeviceCount uint32 `protobuf:"varint,2,opt,name=displaced_device_count,json=displacedDeviceCount,proto3" json:"displaced_device_count,omitempty"`
+	StrandedDeviceCount  uint32 `protobuf:"varint,3,opt,name=stranded_device_count,json=strandedDeviceCount,proto3" json:"stranded_device_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *DisplacedSite) Reset() {
+	*x = DisplacedSite{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisplacedSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisplacedSite) ProtoMessage() {}
+
+func (x *DisplacedSite) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisplacedSite.ProtoReflect.Descriptor instead.
+func (*DisplacedSite) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DisplacedSite) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *DisplacedSite) GetDisplacedDeviceCount() uint32 {
+	if x != nil {
+		return x.DisplacedDeviceCount
+	}
+	return 0
+}
+
+func (x *DisplacedSite) GetStrandedDeviceCount() uint32 {
+	if x != nil {
+		return x.StrandedDeviceCount
+	}
+	return 0
+}
+
 type ListUnrenewedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MinIndex      uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
@@ -681,7 +751,7 @@ type ListUnrenewedRequest struct {
 
 func (x *ListUnrenewedRequest) Reset() {
 	*x = ListUnrenewedRequest{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +763,7 @@ func (x *ListUnrenewedRequest) String() string {
 func (*ListUnrenewedRequest) ProtoMessage() {}
 
 func (x *ListUnrenewedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +776,7 @@ func (x *ListUnrenewedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnrenewedRequest.ProtoReflect.Descriptor instead.
 func (*ListUnrenewedRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListUnrenewedRequest) GetMinIndex() uint64 {
@@ -732,7 +802,7 @@ type ListUnrenewedResponse struct {
 
 func (x *ListUnrenewedResponse) Reset() {
 	*x = ListUnrenewedResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +814,7 @@ func (x *ListUnrenewedResponse) String() string {
 func (*ListUnrenewedResponse) ProtoMessage() {}
 
 func (x *ListUnrenewedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +827,7 @@ func (x *ListUnrenewedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnrenewedResponse.ProtoReflect.Descriptor instead.
 func (*ListUnrenewedResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListUnrenewedResponse) GetIndex() uint64 {
@@ -814,7 +884,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +896,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +909,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListDevicesRequest) GetName() string {
@@ -895,7 +965,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +977,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +990,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListDevicesResponse) GetIndex() uint64 {
@@ -971,7 +1041,7 @@ type DeviceStatus struct {
 
 func (x *DeviceStatus) Reset() {
 	*x = DeviceStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1053,7 @@ func (x *DeviceStatus) String() string {
 func (*DeviceStatus) ProtoMessage() {}
 
 func (x *DeviceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1066,7 @@ func (x *DeviceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceStatus.ProtoReflect.Descriptor instead.
 func (*DeviceStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeviceStatus) GetName() string {
@@ -1080,7 +1150,7 @@ type ListTerminatorsResponse struct {
 
 func (x *ListTerminatorsResponse) Reset() {
 	*x = ListTerminatorsResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1162,7 @@ func (x *ListTerminatorsResponse) String() string {
 func (*ListTerminatorsResponse) ProtoMessage() {}
 
 func (x *ListTerminatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1175,7 @@ func (x *ListTerminatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTerminatorsResponse.ProtoReflect.Descriptor instead.
 func (*ListTerminatorsResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTerminatorsResponse) GetIndex() uint64 {
@@ -1156,7 +1226,7 @@ type TerminatorStatus struct {
 
 func (x *TerminatorStatus) Reset() {
 	*x = TerminatorStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1238,7 @@ func (x *TerminatorStatus) String() string {
 func (*TerminatorStatus) ProtoMessage() {}
 
 func (x *TerminatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1251,7 @@ func (x *TerminatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminatorStatus.ProtoReflect.Descriptor instead.
 func (*TerminatorStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TerminatorStatus) GetName() string {
@@ -1286,7 +1356,7 @@ type ListLinksResponse struct {
 
 func (x *ListLinksResponse) Reset() {
 	*x = ListLinksResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1368,7 @@ func (x *ListLinksResponse) String() string {
 func (*ListLinksResponse) ProtoMessage() {}
 
 func (x *ListLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1381,7 @@ func (x *ListLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinksResponse.ProtoReflect.Descriptor instead.
 func (*ListLinksResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListLinksResponse) GetIndex() uint64 {
@@ -1349,7 +1419,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1431,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1444,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkStatus) GetName() string {
@@ -1433,7 +1503,7 @@ type ListCircuitsResponse struct {
 
 func (x *ListCircuitsResponse) Reset() {
 	*x = ListCircuitsResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1515,7 @@ func (x *ListCircuitsResponse) String() string {
 func (*ListCircuitsResponse) ProtoMessage() {}
 
 func (x *ListCircuitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1528,7 @@ func (x *ListCircuitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCircuitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCircuitsResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListCircuitsResponse) GetIndex() uint64 {
@@ -1535,7 +1605,7 @@ type IngressEpoch struct {
 
 func (x *IngressEpoch) Reset() {
 	*x = IngressEpoch{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1617,7 @@ func (x *IngressEpoch) String() string {
 func (*IngressEpoch) ProtoMessage() {}
 
 func (x *IngressEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1630,7 @@ func (x *IngressEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngressEpoch.ProtoReflect.Descriptor instead.
 func (*IngressEpoch) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IngressEpoch) GetId() string {
@@ -1616,7 +1686,7 @@ type CircuitStatus struct {
 
 func (x *CircuitStatus) Reset() {
 	*x = CircuitStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1698,7 @@ func (x *CircuitStatus) String() string {
 func (*CircuitStatus) ProtoMessage() {}
 
 func (x *CircuitStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1711,7 @@ func (x *CircuitStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitStatus.ProtoReflect.Descriptor instead.
 func (*CircuitStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CircuitStatus) GetId() string {
@@ -1702,7 +1772,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1784,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1797,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListNamesRequest) GetReferences() []*ObjectReference {
@@ -1750,7 +1820,7 @@ type ObjectReference struct {
 
 func (x *ObjectReference) Reset() {
 	*x = ObjectReference{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1832,7 @@ func (x *ObjectReference) String() string {
 func (*ObjectReference) ProtoMessage() {}
 
 func (x *ObjectReference) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1845,7 @@ func (x *ObjectReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReference.ProtoReflect.Descriptor instead.
 func (*ObjectReference) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ObjectReference) GetKind() Kind {
@@ -1809,7 +1879,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[21]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1891,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[21]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1904,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListNamesResponse) GetNames() []string {
@@ -1895,7 +1965,7 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"controller\x121\n" +
 	"\x05items\x18\x03 \x03(\v2\x1b.holdfast.v1.LossPredictionR\x05items\x12.\n" +
 	"\x13online_router_count\x18\x04 \x01(\rR\x11onlineRouterCount\x12*\n" +
-	"\x10placement_advice\x18\xd2\x01 \x01(\tR\x0fplacementAdvice\"\xe1\x02\n" +
+	"\x10placement_advice\x18\xd2\x01 \x01(\tR\x0fplacementAdvice\"\xa6\x03\n" +
 	"\x0eLossPrediction\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12!\n" +
 	"\fkeeps_quorum\x18\x02 \x01(\bR\vkeepsQuorum\x12&\n" +
@@ -1904,7 +1974,12 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x16displaced_device_count\x18\x05 \x01(\rR\x14displacedDeviceCount\x12+\n" +
 	"\x11saturated_routers\x18\x06 \x03(\tR\x10saturatedRouters\x122\n" +
 	"\x15stranded_device_count\x18\a \x01(\rR\x13strandedDeviceCount\x124\n" +
-	"\x16possibly_lost_services\x18\b \x03(\tR\x14possiblyLostServices\"3\n" +
+	"\x16possibly_lost_services\x18\b \x03(\tR\x14possiblyLostServices\x12C\n" +
+	"\x0fdisplaced_sites\x18\t \x03(\v2\x1a.holdfast.v1.DisplacedSiteR\x0edisplacedSites\"\x91\x01\n" +
+	"\rDisplacedSite\x12\x16\n" +
+	"\x06router\x18\x01 \x01(\tR\x06router\x124\n" +
+	"\x16displaced_device_count\x18\x02 \x01(\rR\x14displacedDeviceCount\x122\n" +
+	"\x15stranded_device_count\x18\x03 \x01(\rR\x13strandedDeviceCount\"3\n" +
 	"\x14ListUnrenewedRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"\xbc\x01\n" +
 	"\x15ListUnrenewedResponse\x12\x14\n" +
@@ -2035,7 +2110,7 @@ func file_holdfast_v1_api_runtime_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_api_runtime_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_holdfast_v1_api_runtime_proto_goTypes = []any{
 	(Severity)(0),                   // 0: holdfast.v1.Severity
 	(*ListRuntimeRequest)(nil),      // 1: holdfast.v1.ListRuntimeRequest
@@ -2045,61 +2120,63 @@ var file_holdfast_v1_api_runtime_proto_goTypes = []any{
 	(*PredictLossRequest)(nil),      // 5: holdfast.v1.PredictLossRequest
 	(*PredictLossResponse)(nil),     // 6: holdfast.v1.PredictLossResponse
 	(*LossPrediction)(nil),          // 7: holdfast.v1.LossPrediction
-	(*ListUnrenewedRequest)(nil),    // 8: holdfast.v1.ListUnrenewedRequest
-	(*ListUnrenewedResponse)(nil),   // 9: holdfast.v1.ListUnrenewedResponse
-	(*ListDevicesRequest)(nil),      // 10: holdfast.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),     // 11: holdfast.v1.ListDevicesResponse
-	(*DeviceStatus)(nil),            // 12: holdfast.v1.DeviceStatus
-	(*ListTerminatorsResponse)(nil), // 13: holdfast.v1.ListTerminatorsResponse
-	(*TerminatorStatus)(nil),        // 14: holdfast.v1.TerminatorStatus
-	(*ListLinksResponse)(nil),       // 15: holdfast.v1.ListLinksResponse
-	(*LinkStatus)(nil),              // 16: holdfast.v1.LinkStatus
-	(*ListCircuitsResponse)(nil),    // 17: holdfast.v1.ListCircuitsResponse
-	(*IngressEpoch)(nil),            // 18: holdfast.v1.IngressEpoch
-	(*CircuitStatus)(nil),           // 19: holdfast.v1.CircuitStatus
-	(*ListNamesRequest)(nil),        // 20: holdfast.v1.ListNamesRequest
-	(*ObjectReference)(nil),         // 21: holdfast.v1.ObjectReference
-	(*ListNamesResponse)(nil),       // 22: holdfast.v1.ListNamesResponse
-	nil,                             // 23: holdfast.v1.ListRuntimeRequest.MinEpochsEntry
-	(*Router)(nil),                  // 24: holdfast.v1.Router
-	(Precedence)(0),                 // 25: holdfast.v1.Precedence
-	(Kind)(0),                       // 26: holdfast.v1.Kind
+	(*DisplacedSite)(nil),           // 8: holdfast.v1.DisplacedSite
+	(*ListUnrenewedRequest)(nil),    // 9: holdfast.v1.ListUnrenewedRequest
+	(*ListUnrenewedResponse)(nil),   // 10: holdfast.v1.ListUnrenewedResponse
+	(*ListDevicesRequest)(nil),      // 11: holdfast.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),     // 12: holdfast.v1.ListDevicesResponse
+	(*DeviceStatus)(nil),            // 13: holdfast.v1.DeviceStatus
+	(*ListTerminatorsResponse)(nil), // 14: holdfast.v1.ListTerminatorsResponse
+	(*TerminatorStatus)(nil),        // 15: holdfast.v1.TerminatorStatus
+	(*ListLinksResponse)(nil),       // 16: holdfast.v1.ListLinksResponse
+	(*LinkStatus)(nil),              // 17: holdfast.v1.LinkStatus
+	(*ListCircuitsResponse)(nil),    // 18: holdfast.v1.ListCircuitsResponse
+	(*IngressEpoch)(nil),            // 19: holdfast.v1.IngressEpoch
+	(*CircuitStatus)(nil),           // 20: holdfast.v1.CircuitStatus
+	(*ListNamesRequest)(nil),        // 21: holdfast.v1.ListNamesRequest
+	(*ObjectReference)(nil),         // 22: holdfast.v1.ObjectReference
+	(*ListNamesResponse)(nil),       // 23: holdfast.v1.ListNamesResponse
+	nil,                             // 24: holdfast.v1.ListRuntimeRequest.MinEpochsEntry
+	(*Router)(nil),                  // 25: holdfast.v1.Router
+	(Precedence)(0),                 // 26: holdfast.v1.Precedence
+	(Kind)(0),                       // 27: holdfast.v1.Kind
 }
 var file_holdfast_v1_api_runtime_proto_depIdxs = []int32{
-	23, // 0: holdfast.v1.ListRuntimeRequest.min_epochs:type_name -> holdfast.v1.ListRuntimeRequest.MinEpochsEntry
+	24, // 0: holdfast.v1.ListRuntimeRequest.min_epochs:type_name -> holdfast.v1.ListRuntimeRequest.MinEpochsEntry
 	3,  // 1: holdfast.v1.ListRoutersResponse.routers:type_name -> holdfast.v1.RouterStatus
-	24, // 2: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
+	25, // 2: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
 	0,  // 3: holdfast.v1.Verdict.severity:type_name -> holdfast.v1.Severity
 	7,  // 4: holdfast.v1.PredictLossResponse.items:type_name -> holdfast.v1.LossPrediction
-	12, // 5: holdfast.v1.ListDevicesResponse.devices:type_name -> holdfast.v1.DeviceStatus
-	14, // 6: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
-	25, // 7: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
-	16, // 8: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
-	19, // 9: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
-	18, // 10: holdfast.v1.ListCircuitsResponse.ingresses:type_name -> holdfast.v1.IngressEpoch
-	21, // 11: holdfast.v1.ListNamesRequest.references:type_name -> holdfast.v1.ObjectReference
-	26, // 12: holdfast.v1.ObjectReference.kind:type_name -> holdfast.v1.Kind
-	1,  // 13: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 14: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 15: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 16: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
-	10, // 17: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
-	5,  // 18: holdfast.v1.RuntimeService.PredictLoss:input_type -> holdfast.v1.PredictLossRequest
-	8,  // 19: holdfast.v1.RuntimeService.ListUnrenewed:input_type -> holdfast.v1.ListUnrenewedRequest
-	20, // 20: holdfast.v1.RuntimeService.ListNames:input_type -> holdfast.v1.ListNamesRequest
-	2,  // 21: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
-	13, // 22: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
-	15, // 23: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
-	17, // 24: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
-	11, // 25: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
-	6,  // 26: holdfast.v1.RuntimeService.PredictLoss:output_type -> holdfast.v1.PredictLossResponse
-	9,  // 27: holdfast.v1.RuntimeService.ListUnrenewed:output_type -> holdfast.v1.ListUnrenewedResponse
-	22, // 28: holdfast.v1.RuntimeService.ListNames:output_type -> holdfast.v1.ListNamesResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 5: holdfast.v1.LossPrediction.displaced_sites:type_name -> holdfast.v1.DisplacedSite
+	13, // 6: holdfast.v1.ListDevicesResponse.devices:type_name -> holdfast.v1.DeviceStatus
+	15, // 7: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
+	26, // 8: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
+	17, // 9: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
+	20, // 10: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
+	19, // 11: holdfast.v1.ListCircuitsResponse.ingresses:type_name -> holdfast.v1.IngressEpoch
+	22, // 12: holdfast.v1.ListNamesRequest.references:type_name -> holdfast.v1.ObjectReference
+	27, // 13: holdfast.v1.ObjectReference.kind:type_name -> holdfast.v1.Kind
+	1,  // 14: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 15: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 16: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 17: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
+	11, // 18: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
+	5,  // 19: holdfast.v1.RuntimeService.PredictLoss:input_type -> holdfast.v1.PredictLossRequest
+	9,  // 20: holdfast.v1.RuntimeService.ListUnrenewed:input_type -> holdfast.v1.ListUnrenewedRequest
+	21, // 21: holdfast.v1.RuntimeService.ListNames:input_type -> holdfast.v1.ListNamesRequest
+	2,  // 22: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
+	14, // 23: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
+	16, // 24: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
+	18, // 25: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
+	12, // 26: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
+	6,  // 27: holdfast.v1.RuntimeService.PredictLoss:output_type -> holdfast.v1.PredictLossResponse
+	10, // 28: holdfast.v1.RuntimeService.ListUnrenewed:output_type -> holdfast.v1.ListUnrenewedResponse
+	23, // 29: holdfast.v1.RuntimeService.ListNames:output_type -> holdfast.v1.ListNamesResponse
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_runtime_proto_init() }
@@ -2114,7 +2191,7 @@ func file_holdfast_v1_api_runtime_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_runtime_proto_rawDesc), len(file_holdfast_v1_api_runtime_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -203,6 +203,13 @@ func (m *LossPrediction) CloneVT() *LossPrediction {
 		copy(tmpContainer, rhs)
 		r.PossiblyLostServices = tmpContainer
 	}
+	if rhs := m.DisplacedSites; rhs != nil {
+		tmpContainer := make([]*DisplacedSite, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DisplacedSites = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -211,6 +218,25 @@ func (m *LossPrediction) CloneVT() *LossPrediction {
 }
 
 func (m *LossPrediction) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DisplacedSite) CloneVT() *DisplacedSite {
+	if m == nil {
+		return (*DisplacedSite)(nil)
+	}
+	r := new(DisplacedSite)
+	r.Router = m.Router
+	r.DisplacedDeviceCount = m.DisplacedDeviceCount
+	r.StrandedDeviceCount = m.StrandedDeviceCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DisplacedSite) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -899,11 +925,53 @@ func (this *LossPrediction) EqualVT(that *LossPrediction) bool {
 			return false
 		}
 	}
+	if len(this.DisplacedSites) != len(that.DisplacedSites) {
+		return false
+	}
+	for i, vx := range this.DisplacedSites {
+		vy := that.DisplacedSites[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DisplacedSite{}
+			}
+			if q == nil {
+				q = &DisplacedSite{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *LossPrediction) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*LossPrediction)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DisplacedSite) EqualVT(that *DisplacedSite) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Router != that.Router {
+		return false
+	}
+	if this.DisplacedDeviceCount != that.DisplacedDeviceCount {
+		return false
+	}
+	if this.StrandedDeviceCount != that.StrandedDeviceCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DisplacedSite) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DisplacedSite)
 	if !ok {
 		return false
 	}
@@ -1984,6 +2052,18 @@ func (m *LossPrediction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DisplacedSites) > 0 {
+		for iNdEx := len(m.DisplacedSites) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DisplacedSites[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if len(m.PossiblyLostServices) > 0 {
 		for iNdEx := len(m.PossiblyLostServices) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.PossiblyLostServices[iNdEx])
@@ -2044,6 +2124,56 @@ func (m *LossPrediction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.Loss)
 		copy(dAtA[i:], m.Loss)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Loss)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DisplacedSite) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DisplacedSite) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DisplacedSite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StrandedDeviceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedDeviceCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.DisplacedDeviceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisplacedDeviceCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Router) > 0 {
+		i -= len(m.Router)
+		copy(dAtA[i:], m.Router)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Router)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3343,6 +3473,32 @@ func (m *LossPrediction) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.DisplacedSites) > 0 {
+		for _, e := range m.DisplacedSites {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DisplacedSite) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Router)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DisplacedDeviceCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DisplacedDeviceCount))
+	}
+	if m.StrandedDeviceCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StrandedDeviceCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5308,6 +5464,169 @@ func (m *LossPrediction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.PossiblyLostServices = append(m.PossiblyLostServices, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedSites", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DisplacedSites = append(m.DisplacedSites, &DisplacedSite{})
+			if err := m.DisplacedSites[len(m.DisplacedSites)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DisplacedSite) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *DisplacedSite) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DisplacedSite: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DisplacedSite: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Router", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Router = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedDeviceCount", wireType)
+			}
+			m.DisplacedDeviceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisplacedDeviceCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandedDeviceCount", wireType)
+			}
+			m.StrandedDeviceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrandedDeviceCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

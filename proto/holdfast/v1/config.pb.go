@@ -598,6 +598,7 @@ type Identity struct {
 	Staff *Staff `protobuf:"bytes,7,opt,name=staff,proto3" json:"staff,omitempty"`
 	// An enrollment created the identity, so prune keeps it. A put sets it only
 	// for a new staff identity without attributes, which then gets those of its ID token.
+	// One that an enrollment key created gains nothing by name until a put states its public_key, which clears this.
 	SelfEnrolled bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
 	// Output only: the log index at which public_key was set.
 	KeyIndex uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
@@ -1294,7 +1295,8 @@ type Router struct {
 	ExchangeKey []byte `protobuf:"bytes,9,opt,name=exchange_key,json=exchangeKey,proto3" json:"exchange_key,omitempty"`
 	// Output only, in the order of uplinks.
 	UplinkIds []uint32 `protobuf:"varint,10,rep,packed,name=uplink_ids,json=uplinkIds,proto3" json:"uplink_ids,omitempty"`
-	// Output only: an enrollment key created the router, so prune keeps it.
+	// Output only: an enrollment key created the router, and no put has stated its keys. Prune
+	// keeps it. It gains no attribute, and no policy or terminator may name it.
 	SelfEnrolled  bool `protobuf:"varint,145,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2757,6 +2759,9 @@ type Transaction struct {
 	Prune bool `protobuf:"varint,5,opt,name=prune,proto3" json:"prune,omitempty"`
 	// If nonzero, CONFLICT if any object other than a TerminatorRecord changed at a greater index.
 	ExpectedIndex uint64 `protobuf:"varint,6,opt,name=expected_index,json=expectedIndex,proto3" json:"expected_index,omitempty"`
+	// Limits expected_index to services and policies, so that enrollments cause no CONFLICT. It still
+	// covers identities if a put names one that exists. It has no effect before revision 3.
+	HasNarrowCondition bool `protobuf:"varint,15,opt,name=has_narrow_condition,json=hasNarrowCondition,proto3" json:"has_narrow_condition,omitempty"`
 	// Cluster time, against which enrollment tokens expire. In a replicated
 	// command the log entry's time replaces it.
 	TimeMs int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -2852,6 +2857,13 @@ func (x *Transaction) GetExpectedIndex() uint64 {
 		return x.ExpectedIndex
 	}
 	return 0
+}
+
+func (x *Transaction) GetHasNarrowCondition() bool {
+	if x != nil {
+		return x.HasNarrowCondition
+	}
+	return false
 }
 
 func (x *Transaction) GetTimeMs() int64 {
@@ -4271,7 +4283,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06source\x18\a \x01(\tR\x06source\"F\n" +
 	"\tReference\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xe4\x04\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x96\x05\n" +
 	"\vTransaction\x12'\n" +
 	"\x04puts\x18\x01 \x03(\v2\x13.holdfast.v1.ObjectR\x04puts\x120\n" +
 	"\adeletes\x18\x02 \x03(\v2\x16.holdfast.v1.ReferenceR\adeletes\x12-\n" +
@@ -4280,7 +4292,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"assertions\x18\x04 \x03(\v2\x16.holdfast.v1.AssertionR\n" +
 	"assertions\x12\x14\n" +
 	"\x05prune\x18\x05 \x01(\bR\x05prune\x12%\n" +
-	"\x0eexpected_index\x18\x06 \x01(\x04R\rexpectedIndex\x12\x17\n" +
+	"\x0eexpected_index\x18\x06 \x01(\x04R\rexpectedIndex\x120\n" +
+	"\x14has_narrow_condition\x18\x0f \x01(\bR\x12hasNarrowCondition\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bactor_id\x18\b \x01(\rR\aactorId\x12\x1b\n" +
 	"\tactor_key\x18\t \x01(\fR\bactorKey\x123\n" +

@@ -860,6 +860,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r := new(Transaction)
 	r.Prune = m.Prune
 	r.ExpectedIndex = m.ExpectedIndex
+	r.HasNarrowCondition = m.HasNarrowCondition
 	r.TimeMs = m.TimeMs
 	r.ActorId = m.ActorId
 	r.ActorClaim = m.ActorClaim.CloneVT()
@@ -2801,6 +2802,9 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 				return false
 			}
 		}
+	}
+	if this.HasNarrowCondition != that.HasNarrowCondition {
+		return false
 	}
 	if !this.Origin.EqualVT(that.Origin) {
 		return false
@@ -5774,6 +5778,16 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.HasNarrowCondition {
+		i--
+		if m.HasNarrowCondition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.ActorOtherClaims) > 0 {
 		for iNdEx := len(m.ActorOtherClaims) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ActorOtherClaims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8039,6 +8053,9 @@ func (m *Transaction) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasNarrowCondition {
+		n += 2
 	}
 	if m.Origin != nil {
 		l = m.Origin.SizeVT()
@@ -15180,6 +15197,26 @@ func (m *Transaction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNarrowCondition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNarrowCondition = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)

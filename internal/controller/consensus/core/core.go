@@ -106,7 +106,9 @@ type Core struct {
 	uptime time.Duration
 	// tickedAt is the last Tick, and resumedAt the last one that followed a pause of this process.
 	tickedAt, resumedAt clock.Instant
-	effects             Effects
+	// tickDelay measures how late the recent ticks were.
+	tickDelay time.Duration
+	effects   Effects
 
 	disk    diskState
 	history history
@@ -205,6 +207,7 @@ func (c *Core) Tick() {
 	if c.now.Sub(c.tickedAt) >= minPauseDuration {
 		c.resumedAt = c.now
 	}
+	c.recordTickGap(c.now.Sub(c.tickedAt))
 	c.tickedAt = c.now
 	c.expireRequests()
 	c.expireEpochWrite()

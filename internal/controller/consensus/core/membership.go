@@ -174,10 +174,10 @@ func (c *Core) reconcileMembers() {
 	if !c.election.isLeader || c.now < c.nextReconcileAt || len(c.served.Controllers) == 0 {
 		return
 	}
-	if c.isDiskStalled() || findController(c.served.Controllers, c.config.Self) == nil {
-		if c.transferToHealthyVoter() {
-			return
-		}
+	isNotStarved := func(member *peerv1.Member) bool { return !c.findPeer(getController(member.RaftId)).status.Starved }
+	mustTransfer := c.isDiskStalled() || findController(c.served.Controllers, c.config.Self) == nil
+	if (mustTransfer || c.tickDelay >= leaderTickDelayLimit) && c.transferToCurrentVoter(isNotStarved) || mustTransfer && c.transferToCurrentVoter(isAnyMember) {
+		return
 	}
 	if !c.hasApplied(position{term: c.getTerm()}) {
 		return
@@ -210,11 +210,11 @@ func (c *Core) reconcileMembers() {
 	c.placeVoters()
 }
 
-// transferToHealthyVoter starts a transfer to a healthy voter, and reports whether there is one.
-func (c *Core) transferToHealthyVoter() bool {
+// transferToCurrentVoter starts a transfer to a current voter that matches, and reports whether there is one.
+func (c *Core) transferToCurrentVoter(matches func(*peerv1.Member) bool) bool {
 	var candidates []uint64
 	for _, member := range c.log.membership.Members {
-		if !member.Learner && c.isCurrent(member) && c.findDesired(member) != nil {
+		if !member.Learner && c.isCurrent(member) && c.findDesired(member) != nil && matches(member) {
 			candidates = append(candidates, member.RaftId)
 		}
 	}

@@ -187,6 +187,7 @@ func (c *Core) sendStatus(receiver *peer) {
 
 		HasRenewedSinceStart: c.renewal.hasRenewedSinceStart,
 		Voters:               c.describeVoters(),
+		Starved:              c.isStarved(),
 	}
 	status.MembershipIndex, status.MemberIds = c.getLatestMembership()
 	if !status.Quorum {

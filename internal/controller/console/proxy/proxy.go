@@ -79,6 +79,8 @@ func (g *Guard) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case !isLoopbackHost(request.Host):
 		http.Error(writer, "The Host header is not a loopback address.", http.StatusMisdirectedRequest)
+	case isForeignRequest(request):
+		http.Error(writer, "A page of another origin has caused this request.", http.StatusForbidden)
 	case request.Method == http.MethodGet && request.URL.Path == loginPath && g.redeemToken(request.URL.Query().Get("token")):
 		// Strict would withhold the cookie from this redirect if the link was on a web page.
 		http.SetCookie(writer, &http.Cookie{Name: cookieName, Value: g.sessionSecret, Path: g.pathPrefix, HttpOnly: true, SameSite: http.SameSiteLaxMode})
@@ -107,6 +109,13 @@ func isLoopbackHost(hostPort string) bool {
 	host := (&url.URL{Host: hostPort}).Hostname()
 	address, err := netip.ParseAddr(host)
 	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+// isForeignRequest reports whether a page of another origin, which includes another port, has caused request other than by a link.
+func isForeignRequest(request *http.Request) bool {
+	site := request.Header.Get("Sec-Fetch-Site")
+	isLink := request.Method == http.MethodGet && request.Header.Get("Sec-Fetch-Dest") == "document"
+	return (site == "cross-site" || site == "same-site") && !isLink
 }
 
 func equalSecrets(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }

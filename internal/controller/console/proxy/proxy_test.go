@@ -80,3 +80,28 @@ func TestListenRequiresLoopback(t *testing.T) {
 	}
 	_ = listener.Close()
 }
+
+func TestGuardRefusesWhatAnotherOriginCauses(t *testing.T) {
+	guard := NewGuard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), func(string) {})
+	for _, testCase := range []struct {
+		method, host, site, destination string
+		expectedStatus                  int
+	}{
+		{http.MethodPost, "127.0.0.1:7000", "same-origin", "empty", http.StatusOK},
+		{http.MethodGet, "127.0.0.1:7000", "cross-site", "document", http.StatusOK},
+		{http.MethodGet, "127.0.0.1:7000", "same-site", "empty", http.StatusForbidden},
+		{http.MethodGet, "127.0.0.1:7000", "same-site", "iframe", http.StatusForbidden},
+		{http.MethodPost, "127.0.0.1:7000", "same-site", "document", http.StatusForbidden},
+		{http.MethodPost, "127.0.0.1:7000", "cross-site", "empty", http.StatusForbidden},
+		{http.MethodPost, "other.example:7000", "same-origin", "empty", http.StatusMisdirectedRequest},
+	} {
+		request, recorder := httptest.NewRequest(testCase.method, guard.pathPrefix+console.Path+"data/apply", nil), httptest.NewRecorder()
+		request.Host = testCase.host
+		request.Header.Set("Cookie", cookieName+"="+guard.sessionSecret)
+		request.Header.Set("Sec-Fetch-Site", testCase.site)
+		request.Header.Set("Sec-Fetch-Dest", testCase.destination)
+		if guard.ServeHTTP(recorder, request); recorder.Code != testCase.expectedStatus {
+			t.Errorf("%+v: status = %d", testCase, recorder.Code)
+		}
+	}
+}

@@ -35,6 +35,9 @@ export const formatRoute = (parameters) => `#${new URLSearchParams(parameters)}`
 
 export const createLink = (parameters, text) => setAttributes(createElement("a", "", text), { href: formatRoute(parameters) });
 
+// createEditorLink links to a page of admin.html.
+export const createEditorLink = (parameters, text) => setAttributes(createElement("a", "", text), { href: `admin.html${formatRoute(parameters)}` });
+
 const maxUnbrokenLength = 24;
 
 // createName lets only a long name wrap, so that it neither hides columns nor squeezes short names.
@@ -58,8 +61,8 @@ export function createPhrase(text) {
   return localized.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
 }
 
-// createProse is createPhrase with a capital letter, for text that does not start with a name.
-export const createProse = (text) => createPhrase(text.charAt(0).toUpperCase() + text.slice(1));
+// createProse is createPhrase with a capital letter, for text that does not start with a name. A field such as expected_index keeps its case.
+export const createProse = (text) => createPhrase(/^[a-z]+_/.test(text) ? text : text.charAt(0).toUpperCase() + text.slice(1));
 
 // createTable takes rows of the form { key, cells }. A narrow screen shows each cell beside its data-label.
 export function createTable(headings, rows) {
@@ -92,6 +95,8 @@ export function formatDuration(milliseconds) {
   const seconds = Math.floor(Math.max(milliseconds, 0) / 1000);
   return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
 }
+
+export const formatRoundTrip = (roundTripUs) => (roundTripUs / 1000).toFixed(roundTripUs < 10000 ? 1 : 0);
 
 const seriesColorCount = 7;
 

@@ -1,7 +1,7 @@
 // The connections and denials of an identity, a service or a router, in a period that the user chooses.
-import { createBadge, createElement, createLink, createName, createNote, createObjectLink, createPanel, createProse, formatCount, formatDuration, formatTime, setAttributes, setKey } from "./dom.js";
+import { createBadge, createElement, createLink, createName, createNote, createObjectLink, createPanel, createProse, formatCount, formatDuration, formatTime, setKey } from "./dom.js";
 import { createListPanel, pageByCursor, readParameters } from "./paging.js";
-import { createInput } from "./parts.js";
+import { createGap, createInput, createSelect } from "./parts.js";
 
 const eventLimit = 100;
 const hourMs = 60 * 60 * 1000;
@@ -13,12 +13,17 @@ const periods = {
   all: { label: "All records", durationMs: 0 },
 };
 
+const readPeriodEndMs = () => Date.parse(readParameters().get("until"));
+
+// endsInPast reports whether the shown page of events of type can get no new ones.
+export const endsInPast = (type) => readParameters().has(`before.${type}`) || readPeriodEndMs() < Date.now();
+
 const readPeriod = () => (Object.hasOwn(periods, readParameters().get("period")) ? readParameters().get("period") : defaultPeriod);
 
 // buildPeriodFilter leaves a period with no end to the controller's clock.
 function buildPeriodFilter(subject) {
   const { durationMs } = periods[readPeriod()];
-  const untilMs = Date.parse(readParameters().get("until"));
+  const untilMs = readPeriodEndMs();
   return untilMs ? { subject, fromMs: durationMs && untilMs - durationMs, before: { timeMs: untilMs } } : { subject, sinceMs: durationMs };
 }
 
@@ -34,10 +39,10 @@ export const buildCallerRequest = (kind, name) => ({ filter: buildPeriodFilter(n
 // createPeriodForm keeps the parameters that name the page, and returns every list to its first page.
 export function createPeriodForm() {
   const kept = [...readParameters()].filter(([name]) => ["identity", "service", "router"].includes(name));
-  const options = Object.entries(periods).map(([value, { label }]) => setAttributes(createElement("option", "", label), { value, ...(value === readPeriod() && { selected: "" }) }));
+  const labels = Object.fromEntries(Object.entries(periods).map(([value, { label }]) => [value, label]));
   return setKey("period", createElement("form", "",
     kept.map(([name, value]) => setKey(name, createInput({ type: "hidden", name, value }))),
-    createElement("label", "", "Period ", setAttributes(createElement("select", "", options), { name: "period" })),
+    createElement("label", "", "Period ", createSelect("period", labels, readPeriod())),
     createElement("label", "", "ending now, or at ", createInput({ type: "datetime-local", name: "until", value: readParameters().get("until") ?? "" })),
     createElement("button", "", "Show")));
 }
@@ -51,10 +56,8 @@ function formatBytes(count) {
 
 const formatElapsed = (durationMs) => (durationMs < 1000 ? `${durationMs} ms` : durationMs < 60000 ? `${(durationMs / 1000).toFixed(1)} s` : `${formatDuration(durationMs)} min`);
 
-const createGap = (gap) => createElement("p", "gap", createProse(`${gap}.`));
-
 // listGaps says which records of the period a response lacks. No filter hides an event of type dropped, so those may concern other subjects.
-function listGaps({ events, gaps, unreachedControllers }, error) {
+export function listGaps({ events = [], gaps, unreachedControllers }, error) {
   const losses = events.filter(({ type }) => type === "dropped").map(({ timeMs, router, count, detail }) =>
     createGap(`${formatTime(timeMs)}${router && `, router ${router}`}: ${detail}${Number(count) > 0 ? ` (${formatCount(count)} events)` : ""}`));
   return [
@@ -76,12 +79,13 @@ export function selectOwnEvents(kind, name, response) {
 // createEventPanel takes a result of pollRoute. It omits the column named by kind, which would repeat the page's name.
 function createEventPanel(title, kind, { response, error }, { selectEvents = (events) => events, pageEvents, columns }) {
   if (!response) return createPanel(title, "", createNote(error ? `Not available now (${error.code}).` : "Loading"));
-  const events = selectEvents(response.events.filter(({ type }) => type !== "dropped"));
+  const events = selectEvents(response.events.filter(({ type }) => type !== "dropped"), response);
+  const emptyText = response.laterEvents?.length > 0 ? "The connections of this page are on earlier pages, with their ends." : "None recorded in this period.";
   // An identity is also the subject of the circuits that it hosts, whose callers differ.
   const isRedundant = (heading) => heading.toLowerCase() === kind && kind !== "identity";
   const shown = Object.entries(columns).filter(([heading]) => !isRedundant(heading));
   const rows = events.map((event) => ({ key: event.circuit || `${event.controller} ${event.sequence}`, cells: shown.map(([, createCell]) => createCell(event)) }));
-  return createListPanel(title, pageEvents(response, rows.length), shown.map(([heading]) => heading), rows, { emptyText: "None recorded in this period.", footer: listGaps(response, error) });
+  return createListPanel(title, pageEvents(response, rows.length), shown.map(([heading]) => heading), rows, { emptyText, footer: listGaps(response, error) });
 }
 
 const pageByTime = (type) => ({ lastEvent, truncated }, shownCount) =>
@@ -106,8 +110,8 @@ export function createDenialsPanel(kind, result) {
 }
 
 function pageCallers({ events, callerCount, isCountPartial }, shownCount) {
-  const { note, links } = pageByCursor("after", shownCount, callerCount > shownCount && events.at(-1).identity);
-  return { links, note: callerCount > shownCount ? `${note}: ${isCountPartial ? "at least " : ""}${formatCount(callerCount)} from here on` : note };
+  const paging = pageByCursor("after", shownCount, callerCount > shownCount && events.at(-1).identity);
+  return callerCount > shownCount ? { ...paging, note: `${paging.note}: ${isCountPartial ? "at least " : ""}${formatCount(callerCount)} from here on` } : paging;
 }
 
 export function createCallersPanel(result) {
@@ -118,13 +122,21 @@ export function createCallersPanel(result) {
   });
 }
 
-// selectCircuits returns one event for each circuit: its end, if there is one.
-function selectCircuits(events) {
-  return [...Map.groupBy(events, ({ circuit }) => circuit).values()].map((phases) => phases.find(({ phase }) => phase === "end") ?? phases[0]);
+// selectCircuits returns one event for each circuit: its end, or else its newest. It omits a circuit whose event an earlier page has.
+function selectCircuits(events, { laterEvents = [] }) {
+  const byCircuit = Map.groupBy(events, ({ circuit }) => circuit);
+  const laterByCircuit = Map.groupBy(laterEvents, ({ circuit }) => circuit);
+  const isInPeriod = ({ timeMs }) => !(Number(timeMs) >= readPeriodEndMs());
+  return [...byCircuit].flatMap(([circuit, shown]) => {
+    const later = (laterByCircuit.get(circuit) ?? []).filter((event) => !shown.some(({ phase }) => phase === event.phase));
+    const phases = [...later, ...shown];
+    return later.some(isInPeriod) ? [] : [phases.find(({ phase }) => phase === "end") ?? phases[0]];
+  });
 }
 
 function createOutcomeBadge({ phase, reason }) {
-  if (phase !== "end") return createBadge("good", "Opened");
+  if (phase === "open") return createBadge("good", "Opened");
+  if (phase === "lost") return createBadge("warning", "No end recorded");
   return reason === "CLOSED" ? createBadge("neutral", "Closed") : createBadge("warning", reason);
 }
 

@@ -1,5 +1,5 @@
 // An identity's page: whether it can connect and why not, its presence, and what it may reach.
-import { createBadge, createElement, createLink, createName, createObjectLink, createObjectLinks, createPanel, createPhrase, createProse, formatTime, setAttributes, setKey } from "./dom.js";
+import { createBadge, createEditorLink, createElement, createLink, createName, createObjectLink, createObjectLinks, createPanel, createPhrase, createProse, formatTime, setAttributes, setKey } from "./dom.js";
 import { createListPanel, pageByOffset } from "./paging.js";
 import { createColumns, createFacts, createFoldedList, createInput, createNames, createVerdict } from "./parts.js";
 import { fetchData } from "./request.js";
@@ -42,6 +42,7 @@ function createPresencePanel({ identity, explanation: { device, steps } }, outco
   // A block that waits for quorum is not in the identity yet.
   const isBlocked = steps.some(({ cause }) => cause === "blocked") || identity.blocked;
   const button = setAttributes(createElement("button", "", isBlocked ? "Unblock" : "Block"), { "data-action": isBlocked ? "unblock" : "block" });
+  const isDevice = !identity.admin && !roleLabels[identity.role] && !identity.staff;
   const sessionEnd = formatTime(device.sessionExpiryMs);
   return createPanel("Device", "", createFacts([
     ["State", [createStateBadge(selectDeviceStyle(device)), isBlocked && [" ", createBadge("critical", "Blocked")]]],
@@ -53,7 +54,8 @@ function createPresencePanel({ identity, explanation: { device, steps } }, outco
     ["Attributes", createNames(identity.attributes)],
     ["Role", identity.admin ? "admin" : roleLabels[identity.role] ?? roleLabels[identity.mappedRole]],
     ["Staff login", identity.staff && `${identity.staff.subject} at ${identity.staff.provider}`],
-  ]), createElement("p", "actions", button, setAttributes(createElement("span", "prose", outcome), { role: "status" })));
+  ]), createElement("p", "actions", button, isDevice && createEditorLink({ kind: "device", name: identity.name }, "Enrollment token"),
+    setAttributes(createElement("span", "prose", outcome), { role: "status" })));
 }
 
 function createChecksPanel({ identity, explanation }, service) {
@@ -77,7 +79,7 @@ function createGrantsPanel(title, list, grants, totalCount, createAction) {
   return createListPanel(title, pageByOffset(list, grants.length, totalCount), headings, rows);
 }
 
-export function createIdentitySections(description, { name, service }, outcome) {
+export function createIdentitySections(description, { name, service }, { outcome }) {
   const { dialGrants, dialGrantCount, bindGrants, bindGrantCount } = description;
   return [
     createIdentityVerdict(description, service),

@@ -1,5 +1,5 @@
 // The parts that the pages of identities, services and routers share.
-import { createElement, createName, createProse, formatCount, joinNodes, setAttributes, setKey } from "./dom.js";
+import { createElement, createName, createProse, createSVG, formatCount, joinNodes, setAttributes, setKey } from "./dom.js";
 
 const severities = { SEVERITY_GOOD: "good", SEVERITY_WARNING: "warning", SEVERITY_CRITICAL: "critical" };
 
@@ -40,3 +40,15 @@ export function createFoldedList(nodes) {
 }
 
 export const createInput = (attributes) => setAttributes(createElement("input"), attributes);
+
+// createSelect takes the labels of its options by their values.
+export function createSelect(name, labels, selectedValue) {
+  const options = Object.entries(labels).map(([value, label]) => setAttributes(createElement("option", "", label), { value, ...(value === selectedValue && { selected: "" }) }));
+  return setAttributes(createElement("select", "", options), { name });
+}
+
+export const createGap = (gap) => createElement("p", "gap", createProse(`${gap}.`));
+
+// createShare draws value as a bar that is full at maxValue.
+export const createShare = (className, value, maxValue) =>
+  createSVG("svg", { class: `share ${className}`, width: 50, height: 8 }, createSVG("rect", { width: (50 * value) / Math.max(maxValue, 1), height: 8, rx: 2 }));

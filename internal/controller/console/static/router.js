@@ -1,5 +1,5 @@
 // A router's page: its links, and the devices and services that depend on it.
-import { createBadge, createObjectLink, createPanel, formatQuantity, formatTime } from "./dom.js";
+import { createBadge, createElement, createLink, createObjectLink, createPanel, formatQuantity, formatTime, setKey } from "./dom.js";
 import { createListPanel, pageByCursor, pageByOffset } from "./paging.js";
 import { createColumns, createFacts, createNames, createVerdict } from "./parts.js";
 import { createStateBadge, selectDeviceStyle, selectRouterStyle, serviceStyles } from "./states.js";
@@ -40,7 +40,7 @@ function createDevicesPanel({ devices, devicesTruncated }) {
 export function createRouterSections(description, request) {
   const { services, serviceCount } = description;
   return [
-    createVerdict(description.verdict),
+    createVerdict(description.verdict, description.status.online && setKey("loss", createElement("p", "", createLink({ "what-if": "", router: request.name }, "What would its loss do?")))),
     createColumns(createFactsPanel(description), createLinksPanel(description, request.name)),
     createDevicesPanel(description),
     serviceCount > 0 && createListPanel("Services hosted here", pageByOffset("services", services.length, serviceCount), ["Service", "State"],

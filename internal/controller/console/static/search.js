@@ -1,5 +1,6 @@
 import { createBadge, createElement, createLink, createNote, createPanel, formatCount, setAttributes, setChildren, setKey } from "./dom.js";
-import { pageByOffset } from "./paging.js";
+import { createPagedList, pageByOffset } from "./paging.js";
+import { createInput, createSelect } from "./parts.js";
 import { fetchData } from "./request.js";
 
 const refreshIntervalMs = 3000;
@@ -24,12 +25,20 @@ function createSuggestions({ kind, matchCount, matches }, query) {
     matchCount > maxSuggestionCount && setAttributes(createLink({ search: query }, `Show all ${formatCount(matchCount)}`), { class: "match" })));
 }
 
+const flagLabels = {
+  "": "In any state", offline: "Offline", blocked: "Blocked", degraded: "Degraded", "cut off": "Cut off",
+  "not enrolled": "Not enrolled", "never seen": "Never seen", "never hosted": "Never hosted", draining: "Draining", admin: "Admins", transit: "Transit routers",
+};
+
 // createSearchSections makes the page of all matches.
-export function createSearchSections({ groups }) {
-  return groups.map(({ kind, matchCount, matches }) => {
-    const { note, links } = pageByOffset(kind, matches.length, matchCount);
-    return createPanel(kinds[kind].title, note, createElement("div", "scroll list", createMatches(kind, matches)), links);
-  });
+export function createSearchSections({ groups }, { name, flag }) {
+  const form = createElement("form", "",
+    createInput({ name: "search", value: name, maxlength: 256, placeholder: "Name or attribute", "aria-label": "Name or attribute", autocapitalize: "off", spellcheck: false }),
+    setAttributes(createSelect("flag", flagLabels, flag), { "aria-label": "State" }), createElement("button", "", "Filter"));
+  return [form, ...groups.map(({ kind, matchCount, matches }) => {
+    const paging = pageByOffset(kind, matches.length, matchCount);
+    return createPanel(kinds[kind].title, paging.note, createPagedList(paging, matches.length > 0 ? createMatches(kind, matches) : createNote("None.")));
+  })];
 }
 
 async function createResults(query) {

@@ -1,5 +1,5 @@
 // A service's page: its hosts, who may use it, and whom its outage affects.
-import { createBadge, createElement, createName, createObjectLink, createObjectLinks, createPanel, createProse, formatQuantity } from "./dom.js";
+import { createBadge, createEditorLink, createElement, createName, createObjectLink, createObjectLinks, createPanel, createProse, formatQuantity } from "./dom.js";
 import { createListPanel, pageByOffset } from "./paging.js";
 import { createColumns, createFacts, createFoldedList, createNames, createVerdict } from "./parts.js";
 import { createStateBadge, serviceStyles } from "./states.js";
@@ -26,7 +26,7 @@ function describeSelector({ all, names, anyOf, allOf }) {
 function createPoliciesPanel({ policies, policyCount }) {
   const rows = policies.map(({ name, action, identities }) => ({
     key: name,
-    cells: [createName(name), action === "ACTION_BIND" ? "host" : "reach", identities && describeSelector(identities)],
+    cells: [createEditorLink({ kind: "policy", name }, createName(name)), action === "ACTION_BIND" ? "host" : "reach", identities && describeSelector(identities)],
   }));
   return createListPanel("Policies", pageByOffset("policies", policies.length, policyCount), ["Policy", "May", "Identities"], rows);
 }
@@ -41,7 +41,7 @@ export function createServiceSections(description) {
       ["Addresses", createNames(service.addresses)],
       ["Ports", createNames(service.ports)],
       ["Attributes", createNames(service.attributes)],
-    ])), createPoliciesPanel(description)),
+    ]), createElement("p", "pages", createEditorLink({ kind: "service", name: service.name }, "Its configuration"))), createPoliciesPanel(description)),
     createHostsPanel(description),
   ];
 }

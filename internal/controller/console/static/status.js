@@ -1,5 +1,6 @@
 // The operations that work, and the members.
-import { createBadge, createElement, createName, createProse, createSVG, createTable, formatCount, formatDuration, selectSeriesClass, setChildren, sumBy } from "./dom.js";
+import { createBadge, createElement, createName, createProse, createTable, formatCount, formatDuration, selectSeriesClass, setChildren, sumBy } from "./dom.js";
+import { createShare } from "./parts.js";
 
 function createCapability(name, severity, state, detail) {
   return createElement("div", `panel capability ${severity}`,
@@ -39,8 +40,7 @@ function createMemberBadge(member, status) {
 export function renderMembers(status) {
   const maxCircuitCount = Math.max(1, ...status.members.map((member) => Number(member.circuitCount)));
   const rows = status.members.map((member, index) => {
-    const share = createSVG("svg", { class: `share ${selectSeriesClass(index)}`, width: 50, height: 8 },
-      createSVG("rect", { width: (50 * member.circuitCount) / maxCircuitCount, height: 8, rx: 2 }));
+    const share = createShare(selectSeriesClass(index), Number(member.circuitCount), maxCircuitCount);
     const role = member.leader ? "leader" : member.voter ? "" : member.standby ? "standby" : "non-voter";
     const report = member.lease
       ? [formatDuration(member.lease.loginsStopInMs), formatCount(member.routerCount), [share, formatCount(member.circuitCount)]]

@@ -497,7 +497,9 @@ type Status struct {
 	// The sender's absolute data directory, for the commands that status suggests. It is set while quorum is false.
 	DataDirectory string `protobuf:"bytes,81,opt,name=data_directory,json=dataDirectory,proto3" json:"data_directory,omitempty"`
 	// Set if the sender's Raft configuration, or a later one in its log, has a standby.
-	Voters        *Voters `protobuf:"bytes,90,opt,name=voters,proto3" json:"voters,omitempty"`
+	Voters *Voters `protobuf:"bytes,90,opt,name=voters,proto3" json:"voters,omitempty"`
+	// Whether the sender's recent ticks were late, as when it lacks CPU. A slow leader transfers no leadership to it.
+	Starved       bool `protobuf:"varint,91,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +728,13 @@ func (x *Status) GetVoters() *Voters {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *Status) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
 }
 
 // Voters are those of a Raft configuration and of every later one in the same log.
@@ -1293,7 +1302,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\xec\b\n" +
+	"\x04body\"\x86\t\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -1330,7 +1339,8 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\x12needs_stalled_disk\x18G \x01(\bR\x10needsStalledDisk\x125\n" +
 	"\x17has_renewed_since_start\x18P \x01(\bR\x14hasRenewedSinceStart\x12%\n" +
 	"\x0edata_directory\x18Q \x01(\tR\rdataDirectory\x120\n" +
-	"\x06voters\x18Z \x01(\v2\x18.holdfast.peer.v1.VotersR\x06voters\"V\n" +
+	"\x06voters\x18Z \x01(\v2\x18.holdfast.peer.v1.VotersR\x06voters\x12\x18\n" +
+	"\astarved\x18[ \x01(\bR\astarved\"V\n" +
 	"\x06Voters\x12%\n" +
 	"\x0econtroller_ids\x18\x01 \x03(\rR\rcontrollerIds\x12%\n" +
 	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\"T\n" +

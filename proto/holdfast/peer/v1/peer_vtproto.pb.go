@@ -199,6 +199,7 @@ func (m *Status) CloneVT() *Status {
 	r.HasRenewedSinceStart = m.HasRenewedSinceStart
 	r.DataDirectory = m.DataDirectory
 	r.Voters = m.Voters.CloneVT()
+	r.Starved = m.Starved
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -852,6 +853,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if !this.Voters.EqualVT(that.Voters) {
+		return false
+	}
+	if this.Starved != that.Starved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1523,6 +1527,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Starved {
+		i--
+		if m.Starved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Voters != nil {
 		size, err := m.Voters.MarshalToSizedBufferVT(dAtA[:i])
@@ -2608,6 +2624,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.Voters != nil {
 		l = m.Voters.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Starved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4233,6 +4252,26 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Starved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Starved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,4 +1,4 @@
-// What the console shows beyond ClusterStatus. No reply grows with the number of
+// What the console shows beyond ClusterStatus. Apart from GetLoad's, no reply grows with the number of
 // identities, edge routers or circuits. A list with a count is a page of up to 100 items, which
 // starts at the request's offsets[NAME], where NAME is the list's JSON name.
 
@@ -60,6 +60,8 @@ const (
 	// ConsoleServiceListCallersProcedure is the fully-qualified name of the ConsoleService's
 	// ListCallers RPC.
 	ConsoleServiceListCallersProcedure = "/holdfast.v1.ConsoleService/ListCallers"
+	// ConsoleServiceGetLoadProcedure is the fully-qualified name of the ConsoleService's GetLoad RPC.
+	ConsoleServiceGetLoadProcedure = "/holdfast.v1.ConsoleService/GetLoad"
 )
 
 // ConsoleServiceClient is a client for the holdfast.v1.ConsoleService service.
@@ -78,6 +80,8 @@ type ConsoleServiceClient interface {
 	ListEvents(context.Context, *v1.AuditFilter) (*v1.ListEventsResponse, error)
 	// Lists the identities of the stored circuit events that a filter selects. A local read.
 	ListCallers(context.Context, *v1.ListCallersRequest) (*v1.ListCallersResponse, error)
+	// Counts the circuits of every link and service. A local read.
+	GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error)
 }
 
 // NewConsoleServiceClient constructs a client for the holdfast.v1.ConsoleService service. By
@@ -139,6 +143,12 @@ func NewConsoleServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(consoleServiceMethods.ByName("ListCallers")),
 			connect.WithClientOptions(opts...),
 		),
+		getLoad: connect.NewClient[v1.GetLoadRequest, v1.GetLoadResponse](
+			httpClient,
+			baseURL+ConsoleServiceGetLoadProcedure,
+			connect.WithSchema(consoleServiceMethods.ByName("GetLoad")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -152,6 +162,7 @@ type consoleServiceClient struct {
 	describeRouter   *connect.Client[v1.DescribeRouterRequest, v1.RouterDescription]
 	listEvents       *connect.Client[v1.AuditFilter, v1.ListEventsResponse]
 	listCallers      *connect.Client[v1.ListCallersRequest, v1.ListCallersResponse]
+	getLoad          *connect.Client[v1.GetLoadRequest, v1.GetLoadResponse]
 }
 
 // GetHistory calls holdfast.v1.ConsoleService.GetHistory.
@@ -226,6 +237,15 @@ func (c *consoleServiceClient) ListCallers(ctx context.Context, req *v1.ListCall
 	return nil, err
 }
 
+// GetLoad calls holdfast.v1.ConsoleService.GetLoad.
+func (c *consoleServiceClient) GetLoad(ctx context.Context, req *v1.GetLoadRequest) (*v1.GetLoadResponse, error) {
+	response, err := c.getLoad.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ConsoleServiceHandler is an implementation of the holdfast.v1.ConsoleService service.
 type ConsoleServiceHandler interface {
 	// Works without quorum, and at any lease age.
@@ -242,6 +262,8 @@ type ConsoleServiceHandler interface {
 	ListEvents(context.Context, *v1.AuditFilter) (*v1.ListEventsResponse, error)
 	// Lists the identities of the stored circuit events that a filter selects. A local read.
 	ListCallers(context.Context, *v1.ListCallersRequest) (*v1.ListCallersResponse, error)
+	// Counts the circuits of every link and service. A local read.
+	GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error)
 }
 
 // NewConsoleServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -299,6 +321,12 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 		connect.WithSchema(consoleServiceMethods.ByName("ListCallers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	consoleServiceGetLoadHandler := connect.NewUnaryHandlerSimple(
+		ConsoleServiceGetLoadProcedure,
+		svc.GetLoad,
+		connect.WithSchema(consoleServiceMethods.ByName("GetLoad")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.ConsoleService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ConsoleServiceGetHistoryProcedure:
@@ -317,6 +345,8 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 			consoleServiceListEventsHandler.ServeHTTP(w, r)
 		case ConsoleServiceListCallersProcedure:
 			consoleServiceListCallersHandler.ServeHTTP(w, r)
+		case ConsoleServiceGetLoadProcedure:
+			consoleServiceGetLoadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -356,4 +386,8 @@ func (UnimplementedConsoleServiceHandler) ListEvents(context.Context, *v1.AuditF
 
 func (UnimplementedConsoleServiceHandler) ListCallers(context.Context, *v1.ListCallersRequest) (*v1.ListCallersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.ListCallers is not implemented"))
+}
+
+func (UnimplementedConsoleServiceHandler) GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.GetLoad is not implemented"))
 }

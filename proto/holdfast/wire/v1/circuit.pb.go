@@ -442,7 +442,9 @@ type AccessUpdate struct {
 	// The answer to a Denied that has left circuits up to this one open.
 	LastSequence uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// The answer to Denied.blocks, as in BlockList.lifted_blocks.
-	LiftedBlocks  [][]byte `protobuf:"bytes,4,rep,name=lifted_blocks,json=liftedBlocks,proto3" json:"lifted_blocks,omitempty"`
+	LiftedBlocks [][]byte `protobuf:"bytes,4,rep,name=lifted_blocks,json=liftedBlocks,proto3" json:"lifted_blocks,omitempty"`
+	// Denied.blocks of the listener's other egress. An egress that can prove their end sends the ingress lifted_blocks.
+	Blocks        []*RelayedBlock `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +503,13 @@ func (x *AccessUpdate) GetLastSequence() uint64 {
 func (x *AccessUpdate) GetLiftedBlocks() [][]byte {
 	if x != nil {
 		return x.LiftedBlocks
+	}
+	return nil
+}
+
+func (x *AccessUpdate) GetBlocks() []*RelayedBlock {
+	if x != nil {
+		return x.Blocks
 	}
 	return nil
 }
@@ -1111,13 +1120,14 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
 	"loss_index\x18\x02 \x01(\x04R\tlossIndex\x12!\n" +
 	"\fblock_digest\x18\x03 \x01(\x06R\vblockDigest\x124\n" +
-	"\x16current_controller_ids\x18\x04 \x03(\rR\x14currentControllerIds\"\xbf\x01\n" +
+	"\x16current_controller_ids\x18\x04 \x03(\rR\x14currentControllerIds\"\xf7\x01\n" +
 	"\fAccessUpdate\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x01 \x01(\x06R\tkeyPrefix\x12F\n" +
 	"\rclient_record\x18\x02 \x01(\v2!.holdfast.wire.v1.IdentityRecordsR\fclientRecord\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12#\n" +
-	"\rlifted_blocks\x18\x04 \x03(\fR\fliftedBlocks\"R\n" +
+	"\rlifted_blocks\x18\x04 \x03(\fR\fliftedBlocks\x126\n" +
+	"\x06blocks\x18\x05 \x03(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x06blocks\"R\n" +
 	"\x10AttributeRequest\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -1194,9 +1204,9 @@ var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*Load)(nil),              // 14: holdfast.wire.v1.Load
 	(*SlowLink)(nil),          // 15: holdfast.wire.v1.SlowLink
 	(*IdentityRecords)(nil),   // 16: holdfast.wire.v1.IdentityRecords
-	(*Route)(nil),             // 17: holdfast.wire.v1.Route
-	(*v1.Error)(nil),          // 18: holdfast.v1.Error
-	(*RelayedBlock)(nil),      // 19: holdfast.wire.v1.RelayedBlock
+	(*RelayedBlock)(nil),      // 17: holdfast.wire.v1.RelayedBlock
+	(*Route)(nil),             // 18: holdfast.wire.v1.Route
+	(*v1.Error)(nil),          // 19: holdfast.v1.Error
 	(*Successor)(nil),         // 20: holdfast.wire.v1.Successor
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
@@ -1215,17 +1225,18 @@ var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	1,  // 12: holdfast.wire.v1.CircuitMessage.neighbor_query:type_name -> holdfast.wire.v1.NeighborQuery
 	2,  // 13: holdfast.wire.v1.CircuitMessage.neighbor_status:type_name -> holdfast.wire.v1.NeighborStatus
 	16, // 14: holdfast.wire.v1.AccessUpdate.client_record:type_name -> holdfast.wire.v1.IdentityRecords
-	7,  // 15: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	17, // 16: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	18, // 17: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	18, // 18: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	19, // 19: holdfast.wire.v1.Denied.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	20, // 20: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 15: holdfast.wire.v1.AccessUpdate.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	7,  // 16: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	18, // 17: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	19, // 18: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	19, // 19: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	17, // 20: holdfast.wire.v1.Denied.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	20, // 21: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }

@@ -5719,8 +5719,10 @@ type Access struct {
 	// protocol.HashName of the service, or 0. Diverged histories may have given service_id to two services.
 	// A CircuitRecord has it in a field of its own.
 	ServiceNameHash uint32 `protobuf:"fixed32,9,opt,name=service_name_hash,json=serviceNameHash,proto3" json:"service_name_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in a RevalidateRequest after a host's AttributeRequest. It asks for the identity's AttributeStatement, however old the loss is.
+	RequestsAttributes bool `protobuf:"varint,10,opt,name=requests_attributes,json=requestsAttributes,proto3" json:"requests_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Access) Reset() {
@@ -5814,6 +5816,13 @@ func (x *Access) GetServiceNameHash() uint32 {
 		return x.ServiceNameHash
 	}
 	return 0
+}
+
+func (x *Access) GetRequestsAttributes() bool {
+	if x != nil {
+		return x.RequestsAttributes
+	}
+	return false
 }
 
 type CircuitRecord struct {
@@ -7012,7 +7021,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05ports\x18\x05 \x03(\tR\x05ports\x12)\n" +
 	"\x10requires_session\x18\x06 \x01(\bR\x0frequiresSession\x12*\n" +
-	"\x11session_expiry_ms\x18\a \x01(\x03R\x0fsessionExpiryMs\"\xbf\x02\n" +
+	"\x11session_expiry_ms\x18\a \x01(\x03R\x0fsessionExpiryMs\"\xf0\x02\n" +
 	"\x06Access\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12.\n" +
@@ -7025,7 +7034,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"ingress_id\x18\x06 \x01(\rR\tingressId\x12#\n" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
 	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12*\n" +
-	"\x11service_name_hash\x18\t \x01(\aR\x0fserviceNameHash\"\xea\x02\n" +
+	"\x11service_name_hash\x18\t \x01(\aR\x0fserviceNameHash\x12/\n" +
+	"\x13requests_attributes\x18\n" +
+	" \x01(\bR\x12requestsAttributes\"\xea\x02\n" +
 	"\rCircuitRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
 	"\x06access\x18\x03 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x12\n" +

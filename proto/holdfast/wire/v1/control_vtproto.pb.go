@@ -2106,6 +2106,7 @@ func (m *Access) CloneVT() *Access {
 	r.TerminatorId = m.TerminatorId
 	r.HostKeyPrefix = m.HostKeyPrefix
 	r.ServiceNameHash = m.ServiceNameHash
+	r.RequestsAttributes = m.RequestsAttributes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5971,6 +5972,9 @@ func (this *Access) EqualVT(that *Access) bool {
 		return false
 	}
 	if this.ServiceNameHash != that.ServiceNameHash {
+		return false
+	}
+	if this.RequestsAttributes != that.RequestsAttributes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -12131,6 +12135,16 @@ func (m *Access) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestsAttributes {
+		i--
+		if m.RequestsAttributes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ServiceNameHash != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ServiceNameHash))
@@ -15360,6 +15374,9 @@ func (m *Access) SizeVT() (n int) {
 	}
 	if m.ServiceNameHash != 0 {
 		n += 5
+	}
+	if m.RequestsAttributes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29761,6 +29778,26 @@ func (m *Access) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.ServiceNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsAttributes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsAttributes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

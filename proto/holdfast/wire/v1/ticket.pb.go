@@ -115,11 +115,9 @@ type ListenerStatement struct {
 	// As in the API's Service.
 	ResumeTimeoutMs uint32 `protobuf:"varint,135,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3" json:"resume_timeout_ms,omitempty"`
 	// The name of host_id if the service is addressable, and otherwise empty. A device requires the one that it has dialed.
-	HostName string `protobuf:"bytes,125,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
-	// Empty, or another identity that may bind the service, and whose name differs from host_name only in case.
-	HostCaseVariant string `protobuf:"bytes,126,opt,name=host_case_variant,json=hostCaseVariant,proto3" json:"host_case_variant,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	HostName      string `protobuf:"bytes,125,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListenerStatement) Reset() {
@@ -239,13 +237,6 @@ func (x *ListenerStatement) GetResumeTimeoutMs() uint32 {
 func (x *ListenerStatement) GetHostName() string {
 	if x != nil {
 		return x.HostName
-	}
-	return ""
-}
-
-func (x *ListenerStatement) GetHostCaseVariant() string {
-	if x != nil {
-		return x.HostCaseVariant
 	}
 	return ""
 }
@@ -1392,7 +1383,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\rR\fcontrollerId\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\rR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignatureJ\x04\bs\x10t\"\xe0\x03\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignatureJ\x04\bs\x10t\"\xba\x03\n" +
 	"\x11ListenerStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
@@ -1407,8 +1398,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\rcurrent_at_ms\x18< \x01(\x03R\vcurrentAtMs\x12\x1a\n" +
 	"\bhost_key\x18\xb4\x01 \x01(\fR\ahostKey\x12+\n" +
 	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rR\x0fresumeTimeoutMs\x12\x1b\n" +
-	"\thost_name\x18} \x01(\tR\bhostName\x12*\n" +
-	"\x11host_case_variant\x18~ \x01(\tR\x0fhostCaseVariant\"\xc5\x01\n" +
+	"\thost_name\x18} \x01(\tR\bhostNameJ\x04\b~\x10\x7f\"\xc5\x01\n" +
 	"\x10ServiceStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +

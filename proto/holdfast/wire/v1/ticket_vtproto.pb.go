@@ -63,7 +63,6 @@ func (m *ListenerStatement) CloneVT() *ListenerStatement {
 	r.CurrentAtMs = m.CurrentAtMs
 	r.ResumeTimeoutMs = m.ResumeTimeoutMs
 	r.HostName = m.HostName
-	r.HostCaseVariant = m.HostCaseVariant
 	if rhs := m.HandshakeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -566,9 +565,6 @@ func (this *ListenerStatement) EqualVT(that *ListenerStatement) bool {
 		return false
 	}
 	if this.HostName != that.HostName {
-		return false
-	}
-	if this.HostCaseVariant != that.HostCaseVariant {
 		return false
 	}
 	if this.ResumeTimeoutMs != that.ResumeTimeoutMs {
@@ -1261,15 +1257,6 @@ func (m *ListenerStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xb8
-	}
-	if len(m.HostCaseVariant) > 0 {
-		i -= len(m.HostCaseVariant)
-		copy(dAtA[i:], m.HostCaseVariant)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostCaseVariant)))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xf2
 	}
 	if len(m.HostName) > 0 {
 		i -= len(m.HostName)
@@ -2481,10 +2468,6 @@ func (m *ListenerStatement) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.HostCaseVariant)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.ResumeTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimeoutMs))
 	}
@@ -3372,38 +3355,6 @@ func (m *ListenerStatement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.HostName = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 126:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HostCaseVariant", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HostCaseVariant = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 135:
 			if wireType != 0 {

@@ -1,4 +1,4 @@
-package adminapi
+package apicodec
 
 import (
 	"crypto/sha256"
@@ -12,23 +12,21 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// hashContent returns a nonzero hash of what messages ask for. It omits the
-// file positions, which a retry from another path changes, and has_fixed_attributes, which a retry at a v0.4.1 member lacks.
-func hashContent(messages ...proto.Message) (uint64, error) {
+// HashContent returns a nonzero hash of what messages ask for. It omits the
+// file positions, which a retry from another path changes, and has_fixed_attributes and has_narrow_condition, which a retry at a v0.4.1 member lacks.
+func HashContent(messages ...proto.Message) (uint64, error) {
 	digest := sha256.New()
 	for _, message := range messages {
-		content := proto.Clone(message)
-		clearUnhashedFields(content.ProtoReflect())
 		options := protodelim.MarshalOptions{MarshalOptions: proto.MarshalOptions{Deterministic: true}}
-		if _, err := options.MarshalTo(digest, content); err != nil {
+		if _, err := options.MarshalTo(digest, omitUnhashedFields(message)); err != nil {
 			return 0, apierror.New(apierror.InvalidArgument, "encode the request: %v", err)
 		}
 	}
 	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, nil
 }
 
-// hashTransaction is hashContent before the actor is set. It copies one object at a time, and not the whole transaction.
-func hashTransaction(transaction *apiv1.Transaction) (uint64, error) {
+// HashTransaction is HashContent before the actor is set. It copies one object at a time, and not the whole transaction.
+func HashTransaction(transaction *apiv1.Transaction) (uint64, error) {
 	puts := transaction.Puts
 	transaction.Puts = nil
 	defer func() { transaction.Puts = puts }()
@@ -36,13 +34,23 @@ func hashTransaction(transaction *apiv1.Transaction) (uint64, error) {
 	for _, object := range puts {
 		messages = append(messages, object)
 	}
-	return hashContent(messages...)
+	return HashContent(messages...)
+}
+
+// omitUnhashedFields does not modify message. It copies no identity, of which a manifest may have millions, and which has no such field.
+func omitUnhashedFields(message proto.Message) proto.Message {
+	if object, _ := message.(*apiv1.Object); object.GetIdentity() != nil {
+		return &apiv1.Object{Body: object.Body, ReplacesJwks: object.ReplacesJwks}
+	}
+	content := proto.Clone(message)
+	clearUnhashedFields(content.ProtoReflect())
+	return content
 }
 
 func clearUnhashedFields(message protoreflect.Message) {
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
-		case field.Name() == "source", field.Name() == "has_fixed_attributes":
+		case field.Name() == "source", field.Name() == "has_fixed_attributes", field.Name() == "has_narrow_condition":
 			message.Clear(field)
 		case field.Message() == nil || field.IsMap():
 		case field.IsList():

@@ -1,0 +1,57 @@
+package apiclient
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// GetLoad adds up the counts of all reachable controllers, each of which owns and logs a part of the circuits.
+func (c *Client) GetLoad(ctx context.Context, request *apiv1.GetLoadRequest) (*apiv1.GetLoadResponse, error) {
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.GetLoadResponse, error) {
+		return e.console.GetLoad(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return mergeLoads(responses), nil
+}
+
+func mergeLoads(responses []*apiv1.GetLoadResponse) *apiv1.GetLoadResponse {
+	merged, links, services := &apiv1.GetLoadResponse{}, map[string]*apiv1.LinkLoad{}, map[string]*apiv1.ServiceLoad{}
+	for _, response := range responses {
+		for _, load := range response.Links {
+			name := load.Link.GetName()
+			total := cmp.Or(links[name], &apiv1.LinkLoad{})
+			// A controller that hears neither router reports the link as down.
+			if !total.Link.GetUp() {
+				total.Link, total.IsDirect = load.Link, load.IsDirect
+			}
+			total.CircuitCount += load.CircuitCount
+			links[name] = total
+		}
+		for _, load := range response.Services {
+			total := cmp.Or(services[load.Name], &apiv1.ServiceLoad{Name: load.Name})
+			total.CircuitCount += load.CircuitCount
+			total.ConnectCount += load.ConnectCount
+			total.AbortedCount += load.AbortedCount
+			services[load.Name] = total
+		}
+		merged.Gaps = mergeNames(merged.Gaps, response.Gaps)
+		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
+		merged.UnreachedControllers = mergeNames(merged.UnreachedControllers, response.UnreachedControllers)
+	}
+	merged.UnreachedControllers = subtractNames(merged.UnreachedControllers, merged.Controllers)
+	merged.Links, merged.Services = listByKey(links), listByKey(services)
+	return merged
+}
+
+func listByKey[Value any](byKey map[string]Value) (values []Value) {
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		values = append(values, byKey[key])
+	}
+	return values
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func newScannerIdentity(attributes ...string) *apiv1.Identity {
+	return &apiv1.Identity{Name: "planned", Attributes: attributes}
+}
+
+func newNamedPolicy(names ...string) *apiv1.Policy {
+	return newPolicy("named", apiv1.Action_ACTION_DIAL, selectNames(names...), selectNames("wms"))
+}
+
+// newSelfEnrolledFixture returns a state before Revision3 in which a key has created the identities "planned" and "other".
+func newSelfEnrolledFixture(t *testing.T) *fixture {
+	f := newWarehouse(t)
+	f.apply(Put(&apiv1.EnrollmentKey{Name: "fleet", SecretHash: deriveKey("fleet"), ExpiryMs: testExpiryMs, Attributes: []string{"fleet"}}))
+	f.apply(newEnrollment("fleet", "planned", "a", 1))
+	f.apply(newEnrollment("fleet", "other", "b", 1))
+	return f
+}
+
+func TestSelfEnrolledIdentityGainsNothingByName(t *testing.T) {
+	for name, transaction := range map[string]*apiv1.Transaction{
+		"attribute": Put(newScannerIdentity("fleet", "payroll")),
+		"policy":    Put(newScannerIdentity("fleet"), newNamedPolicy("planned")),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSelfEnrolledFixture(t)
+			f.apply(BuildActivation())
+			if result := f.apply(Put(newScannerIdentity("fleet"))); result.UnchangedCount != 1 {
+				t.Errorf("result = %v for the exported form, expected no change", result)
+			}
+			f.expectRefusal(transaction, apierror.Conflict, "requires its public_key")
+			withKey := transaction.CloneVT()
+			withKey.Puts[0].GetIdentity().PublicKey = deriveKey("a")
+			f.apply(withKey)
+			if result := f.apply(transaction); int(result.UnchangedCount) != len(transaction.Puts) {
+				t.Errorf("result = %v after a put with the key, expected no change", result)
+			}
+		})
+	}
+}
+
+func TestSelfEnrolledIdentityKeepsGrantsOfEarlierRevision(t *testing.T) {
+	f := newSelfEnrolledFixture(t)
+	manifest := Put(newScannerIdentity("fleet", "payroll"), newNamedPolicy("planned"))
+	f.apply(manifest)
+	f.apply(BuildActivation())
+	if result := f.apply(manifest); result.UnchangedCount != 2 {
+		t.Errorf("result = %v for the same manifest, expected no change", result)
+	}
+	f.expectRefusal(Put(newNamedPolicy("planned", "other")), apierror.Conflict, `identity "other"`)
+	f.apply(Put(newScannerIdentity("fleet"), &apiv1.HostSettings{Service: "wms", Host: "other", Disabled: true}))
+}
+
+func TestPutWithKeyIsNotOmittedForSelfEnrolledIdentity(t *testing.T) {
+	put := &apiv1.Identity{Name: "planned", Attributes: []string{"fleet"}, PublicKey: deriveKey("a")}
+	f := newSelfEnrolledFixture(t)
+	f.apply(BuildActivation())
+	for range 2 {
+		isKept := KeepsIdentity(put, f.Get(identityKind, "planned").GetIdentity())
+		if result := f.apply(Put(put)); isKept != (result.UnchangedCount == 1) {
+			t.Errorf("KeepsIdentity = %t, but result = %v", isKept, result)
+		}
+	}
+}
