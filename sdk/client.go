@@ -122,10 +122,11 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 }
 
 // await is runOperation, which it repeats with the key of a new enrollment after UNAUTHENTICATED.
+// It never repeats an operation whose outcome is unknown.
 func (c *Client) await(ctx context.Context, start func(now clock.Instant, done func(error)) client.Cancel) error {
 	used := c.machine.Credentials()
 	err := c.runOperation(ctx, start)
-	if err != nil && c.adoptReplacedKey(used, err) {
+	if err != nil && c.adoptReplacedKey(used, err) && !errors.Is(err, ErrOutcomeUnknown) {
 		return c.runOperation(ctx, start)
 	}
 	return err
