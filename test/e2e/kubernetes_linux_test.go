@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -172,4 +173,21 @@ func TestHelmChartHostsServiceThroughItsRouter(t *testing.T) {
 	c.startBackground("pod-host-restarted", host.runArguments...)
 	host.waitForPage(t, "/ready", http.StatusOK, "ready")
 	waitForEcho(t, proxyAddress)
+}
+
+// The host applies --proxy-protocol to every earlier target of the same service.
+func TestHelmChartPutsTargetsWithProxyHeaderFirst(t *testing.T) {
+	if *kubernetesDirectory == "" {
+		t.Skip("needs -kubernetes")
+	}
+	const plain, withHeader = `{"name": "wms", "target": "udp://wms:1"}`, `{"name": "wms", "target": "wms:1", "proxyProtocol": true}`
+	for _, services := range []string{plain + "," + withHeader, withHeader + "," + plain} {
+		output, err := exec.Command(filepath.Join(*kubernetesDirectory, "helm"), "template", "wms", "../../deploy/helm/holdfast", "--kube-version", "1.30.0",
+			"--set", "image=holdfast:test,enrollmentSecret=key", "--set-json", "host.services=["+services+"]").Output()
+		requireNoError(t, err)
+		flags := regexp.MustCompile(`--target=[^"]+|--proxy-protocol`).FindAllString(string(output), -1)
+		if expected := []string{"--target=wms:1", "--proxy-protocol", "--target=udp://wms:1"}; !slices.Equal(flags, expected) {
+			t.Errorf("services=%s: flags=%q, expected %q", services, flags, expected)
+		}
+	}
 }

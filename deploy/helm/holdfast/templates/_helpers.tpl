@@ -48,7 +48,17 @@ securityContext:
 {{- range .Values.host.routers }}
 - {{ print "--router=" . | quote }}
 {{- end }}
+{{- /* --proxy-protocol also applies to the earlier targets of its service, so the entries that have it come first. */}}
+{{- $withHeader := list }}
+{{- $withoutHeader := list }}
 {{- range .Values.host.services }}
+{{- if .proxyProtocol }}
+{{- $withHeader = append $withHeader . }}
+{{- else }}
+{{- $withoutHeader = append $withoutHeader . }}
+{{- end }}
+{{- end }}
+{{- range concat $withHeader $withoutHeader }}
 - {{ print "--service=" .name | quote }}
 - {{ ternary "--forward" (print "--target=" .target) (hasKey . "forward") | quote }}
 {{- with .healthURL }}
