@@ -9,9 +9,12 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
-// ListenTCP returns a listener whose connections are prepared for StartPipe.
+// ListenTCP returns a listener whose connections are prepared for StartPipe. They inherit SetResetOnClose,
+// so that one which the process has accepted and not yet served reads a reset after a crash.
 func ListenTCP(ctx context.Context, hostPort string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAliveConfig: KeepAlive, Control: PrepareSocket}
+	config := net.ListenConfig{KeepAliveConfig: KeepAlive, Control: func(network, address string, rawConn syscall.RawConn) error {
+		return errors.Join(PrepareSocket(network, address, rawConn), enableResetOnClose(rawConn))
+	}}
 	// Go's default is MPTCP where the kernel has it, and such a listener passes no SO_OOBINLINE to its connections.
 	config.SetMultipathTCP(false)
 	return config.Listen(ctx, "tcp", hostPort)
@@ -32,9 +35,13 @@ func prepareServerSocket(network, address string, rawConn syscall.RawConn) error
 	if err := resources.CheckHeadroom(rawConn); err != nil {
 		return err
 	}
-	return errors.Join(PrepareSocket(network, address, rawConn), prepareOutgoingSocket(rawConn), rawConn.Control(func(descriptor uintptr) {
+	return errors.Join(PrepareSocket(network, address, rawConn), prepareOutgoingSocket(rawConn), enableResetOnClose(rawConn))
+}
+
+func enableResetOnClose(rawConn syscall.RawConn) error {
+	return rawConn.Control(func(descriptor uintptr) {
 		_ = syscall.SetsockoptLinger(socketHandle(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
-	}))
+	})
 }
 
 // controlSocket calls control with the descriptor of conn, if that is an open socket.

@@ -70,6 +70,9 @@ func (r connectRequest) dial(ctx context.Context, client netip.AddrPort, getTabl
 	switch {
 	case err == nil:
 		return conn, 0, nil
+	case isUnknown && tableError != nil && errors.Is(err, apierror.PermissionDenied):
+		// The name may be an address of a permitted service.
+		return nil, failureNoList, newLookupError(r.name, tableError)
 	case errors.Is(err, apierror.PermissionDenied), errors.Is(err, apierror.Unauthenticated):
 		return nil, failureDenied, err
 	}

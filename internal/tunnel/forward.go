@@ -29,7 +29,6 @@ const (
 // The end of ctx aborts open connections; closing the listener does not.
 func Forward(ctx context.Context, listener net.Listener, route address.Route, dial DialFunc, logger *slog.Logger) error {
 	return serveConnections(ctx, listener, MaxConnections, logger, func(ctx context.Context, incoming net.Conn, _ func()) net.Conn {
-		relay.SetResetOnClose(incoming, true)
 		outgoing, err := dial.DialFor(ctx, getClientAddress(incoming), address.TCP, route, logger)
 		if err != nil {
 			logger.Warn("dial failed", "client", incoming.RemoteAddr().String(), "error", err)
@@ -56,7 +55,7 @@ func StartPipe(ctx context.Context, incoming, outgoing net.Conn, touch func(), l
 // It calls touch whenever incoming carries data.
 type connectFunc func(ctx context.Context, incoming net.Conn, touch func()) (outgoing net.Conn)
 
-// serveConnections makes room for a connection beyond limit by aborting the idlest one of the source address that has the most.
+// serveConnections requires a listener of relay.ListenTCP. It makes room for a connection beyond limit by aborting the idlest one of the source address that has the most.
 func serveConnections(ctx context.Context, listener net.Listener, limit int, logger *slog.Logger, connect connectFunc) error {
 	connections, processConnections := NewTaskTable(limit), getProcessConnections()
 	defer connections.Wait()

@@ -1,30 +1,23 @@
 package tunnel
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"strconv"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
-const (
-	maxHeaderSize = 64 << 10
-	// httpIdleTimeout ends a connection to a service between two requests.
-	httpIdleTimeout = 90 * time.Second
-	// continueTimeout is how long a service may take to answer Expect: 100-continue before it gets the body anyway.
-	continueTimeout = time.Second
-)
+// httpIdleTimeout ends a connection to a service between two requests.
+const httpIdleTimeout = 90 * time.Second
 
 var httpStatuses = map[connectFailure]int{
 	failureRefused: http.StatusBadGateway, failureNoList: http.StatusServiceUnavailable, failureUncoveredAddress: http.StatusForbidden,
@@ -37,141 +30,238 @@ type statusError struct {
 	status int
 }
 
-// ServeHTTP is ServeSOCKS5 for the CONNECT requests and absolute http URLs of HTTP/1.
+// ServeHTTP is ServeSOCKS5 for the CONNECT requests and absolute http URLs of HTTP/1. See journal/http-proxy.md.
+//
+// It reads a request only where the previous one's body has ended, sends each at most once, and answers in place of
+// a server only if that has sent no final header. It passes on each EOF and each reset that interrupts an exchange.
 func ServeHTTP(ctx context.Context, listener net.Listener, getTable TableFunc, dial DialFunc, logger *slog.Logger) error {
 	return serveConnections(ctx, listener, MaxConnections, logger, func(ctx context.Context, incoming net.Conn, touch func()) net.Conn {
-		session := &httpSession{ctx: ctx, incoming: incoming, touch: touch, getTable: getTable, dial: dial, logger: logger}
-		session.serve()
-		return session.joined
+		client := relay.NewMonitoredConn(incoming)
+		session := &httpSession{
+			ctx: ctx, client: client, requests: messageSource{Reader: bufio.NewReader(client)},
+			touch: touch, getTable: getTable, dial: dial, logger: logger,
+		}
+		return session.serve()
 	})
 }
 
+// sessionAction is what becomes of a client's connection after a request.
+type sessionAction uint8
+
+const (
+	// actionContinue requires that both bodies have ended, and that a watch awaits the next request.
+	actionContinue sessionAction = iota
+	// actionClose delivers the output and an EOF.
+	actionClose
+	// actionDrainAndClose also discards the client's input for up to requestTimeout, so that no write fails before it has read a refusal.
+	actionDrainAndClose
+	actionAbort
+	// actionJoin leaves both connections to a pipe.
+	actionJoin
+)
+
 // httpSession serves one client's connection. No other client shares its connections to services.
 type httpSession struct {
-	ctx       context.Context
-	incoming  net.Conn
-	touch     func()
-	getTable  TableFunc
-	dial      DialFunc
-	logger    *slog.Logger
-	errorLog  *log.Logger
-	transport *http.Transport
-	// joined is set once the rest of incoming belongs to that connection.
-	joined net.Conn
+	ctx      context.Context
+	client   *relay.MonitoredConn
+	requests messageSource
+	// server is the connection of the last request, or nil.
+	server   *serverConn
+	touch    func()
+	getTable TableFunc
+	dial     DialFunc
+	logger   *slog.Logger
 }
 
-// serve returns once the connection is closed or joined, and its last handler has returned.
-func (s *httpSession) serve() {
-	s.transport = &http.Transport{
-		DialContext: s.dialForRequest, DisableCompression: true, IdleConnTimeout: httpIdleTimeout, MaxIdleConns: 4, ExpectContinueTimeout: continueTimeout,
-	}
-	defer s.transport.CloseIdleConnections()
-	s.errorLog = slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)
-	listener := &singleListener{conn: s.incoming, ended: make(chan struct{})}
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	server := http.Server{
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			handlers.Add(1)
-			defer handlers.Done()
-			s.handleRequest(writer, request)
-		}),
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateClosed || state == http.StateHijacked {
-				close(listener.ended)
-			}
-		},
-		BaseContext:       func(net.Listener) context.Context { return s.ctx },
-		ReadHeaderTimeout: requestTimeout, MaxHeaderBytes: maxHeaderSize, ErrorLog: s.errorLog, DisableGeneralOptionsHandler: true,
-	}
-	_ = server.Serve(listener)
+// serverConn is a connection to a service.
+type serverConn struct {
+	conn      net.Conn
+	hostPort  string
+	responses messageSource
+	// isReused is set once it has carried a complete exchange.
+	isReused bool
 }
 
-func (s *httpSession) handleRequest(writer http.ResponseWriter, request *http.Request) {
-	switch {
-	case request.Method == http.MethodConnect:
-		s.handleConnect(writer, request)
-	case request.URL.Scheme != "http" || request.URL.Host == "":
-		// A web page can make a browser send a path to this port, but no absolute URL.
-		cause := fmt.Errorf("target=%.256q, expected an absolute http:// URL or CONNECT: configure this address as the client's HTTP proxy", request.RequestURI)
-		s.refuseRequest(writer, statusError{cause, http.StatusBadRequest})
-	default:
-		s.forwardRequest(writer, request)
+// serve has the result of a connectFunc.
+func (s *httpSession) serve() net.Conn {
+	_ = s.client.SetReadDeadline(time.Now().Add(requestTimeout))
+	s.requests.watchForMessage()
+	action := actionContinue
+	for action == actionContinue {
+		action = s.serveRequest()
 	}
+	if action == actionJoin {
+		return s.server.conn
+	}
+	if action != actionAbort {
+		_ = s.client.CloseWrite()
+	}
+	s.releaseServer()
+	switch action {
+	case actionAbort:
+		relay.Abort(s.client.Conn)
+	case actionDrainAndClose:
+		_ = s.client.SetReadDeadline(time.Now().Add(requestTimeout))
+		_ = s.requests.awaitWatch()
+		_, _ = io.Copy(io.Discard, s.client)
+	}
+	// A closed socket answers input with RST, and drops its queue.
+	s.client.AwaitDelivery()
+	s.client.Close()
+	_ = s.requests.awaitWatch()
+	return nil
 }
 
-func (s *httpSession) handleConnect(writer http.ResponseWriter, request *http.Request) {
-	// The request's own context ends at the client's half-close.
-	outgoing, err := s.dialHost(s.ctx, request.URL.Host)
+func (s *httpSession) serveRequest() sessionAction {
+	request, err := s.awaitRequest()
+	if _, isMalformed := errors.AsType[statusError](err); isMalformed {
+		return s.refuseAndClose(err)
+	} else if isEOF(err) {
+		return actionClose
+	} else if err != nil {
+		return actionAbort
+	}
+	if request.method == http.MethodConnect {
+		return s.serveConnect(request)
+	}
+	s.touch()
+	hostPort, header, err := request.encodeForServer()
+	if err == nil {
+		err = s.connectServer(hostPort)
+	}
+	if err != nil {
+		return s.refuseRequest(request, err)
+	}
+	return runExchange(s, request, header)
+}
+
+// awaitRequest meanwhile releases a server that ends its connection, or that has been idle for httpIdleTimeout.
+func (s *httpSession) awaitRequest() (*httpRequest, error) {
+	if s.server != nil {
+		select {
+		case <-s.requests.watchEnded:
+		case <-s.server.responses.watchEnded:
+			s.releaseServer()
+		case <-time.After(httpIdleTimeout):
+			s.releaseServer()
+		}
+	}
+	if err := s.requests.awaitWatch(); err != nil {
+		return nil, err
+	}
+	_ = s.client.SetReadDeadline(time.Now().Add(requestTimeout))
+	defer s.client.SetReadDeadline(time.Time{}) //nolint:errcheck // The next read reports a closed socket.
+	return readRequest(s.requests.Reader)
+}
+
+// releaseServer closes the server's connection between two exchanges. It acknowledges the responses once the client has them.
+func (s *httpSession) releaseServer() {
+	if s.server == nil {
+		return
+	}
+	if relayed, isRelayed := s.server.conn.(interface{ Acknowledge() }); isRelayed && s.client.AwaitDelivery() {
+		relayed.Acknowledge()
+	}
+	relay.SetResetOnClose(s.server.conn, false)
+	s.server.conn.Close()
+	s.server = nil
+}
+
+// connectServer keeps the previous connection if that leads to hostPort, and its server has sent nothing since its response.
+func (s *httpSession) connectServer(hostPort string) error {
+	if s.server != nil && s.server.hostPort == hostPort && !isClosed(s.server.responses.watchEnded) {
+		return nil
+	}
+	s.releaseServer()
+	conn, err := s.dialHost(hostPort)
+	if err == nil {
+		s.server = &serverConn{conn: conn, hostPort: hostPort, responses: messageSource{Reader: bufio.NewReader(conn)}}
+		s.server.responses.watchForMessage()
+	}
+	return err
+}
+
+func (s *httpSession) serveConnect(request *httpRequest) sessionAction {
+	s.releaseServer()
+	conn, err := s.dialHost(request.target)
 	if err != nil {
 		// What the client has sent after its request is not another request.
-		writer.Header().Set("Connection", "close")
-		s.refuseRequest(writer, err)
-		return
+		return s.refuseAndClose(err)
 	}
-	s.joinConnections(writer, strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), outgoing)
+	s.server = &serverConn{conn: conn}
+	return s.joinConnections("HTTP/1.1 200 OK\r\n\r\n")
 }
 
-// joinConnections sends reply to the client, and leaves the rest of both directions to a pipe.
-func (s *httpSession) joinConnections(writer http.ResponseWriter, reply io.Reader, outgoing net.Conn) {
-	incoming, buffer, err := http.NewResponseController(writer).Hijack()
-	if err == nil {
-		relay.SetResetOnClose(incoming, true)
-		_, err = io.Copy(incoming, reply)
-	}
-	if err == nil {
-		_, err = io.CopyN(outgoing, buffer, int64(buffer.Reader.Buffered()))
+// joinConnections sends reply to the client, and the client's buffered data to the server. No watch may be running.
+func (s *httpSession) joinConnections(reply string) sessionAction {
+	_, err := io.WriteString(s.client, reply)
+	if buffered := peekBuffered(s.requests.Reader); err == nil && len(buffered) > 0 {
+		_, err = s.server.conn.Write(buffered)
 	}
 	if err != nil {
-		relay.Abort(outgoing)
-		relay.Abort(s.incoming)
-		return
+		relay.Abort(s.server.conn)
+		s.server = nil
+		return actionAbort
 	}
-	s.joined = outgoing
+	return actionJoin
 }
 
-func (s *httpSession) dialHost(ctx context.Context, hostPort string) (net.Conn, error) {
+func (s *httpSession) dialHost(hostPort string) (net.Conn, error) {
 	host, portText, splitError := net.SplitHostPort(hostPort)
 	port, portError := strconv.ParseUint(portText, 10, 16)
 	if errors.Join(splitError, portError) != nil || host == "" {
-		return nil, statusError{fmt.Errorf("target=%.256q, expected HOST:PORT", hostPort), http.StatusBadRequest}
+		return nil, newSyntaxError("target=%.256q, expected HOST:PORT", hostPort)
 	}
 	request := connectRequest{name: host, port: uint16(port)}
 	if ip, err := netip.ParseAddr(host); err == nil {
 		request.name, request.ip = "", ip.Unmap()
 	}
-	conn, failure, err := request.dial(ctx, getClientAddress(s.incoming), s.getTable, s.dial, s.logger)
+	conn, failure, err := request.dial(s.ctx, getClientAddress(s.client), s.getTable, s.dial, s.logger)
 	if err != nil {
 		return nil, statusError{err, httpStatuses[failure]}
 	}
 	return conn, nil
 }
 
-func (s *httpSession) refuseRequest(writer http.ResponseWriter, err error) {
-	s.logger.Warn("HTTP proxy request failed", "client", s.incoming.RemoteAddr().String(), "error", err)
-	status := http.StatusBadGateway
-	if failure, hasStatus := errors.AsType[statusError](err); hasStatus {
-		status = failure.status
+// refuseRequest answers a request whose body is unread, and discards that body.
+func (s *httpSession) refuseRequest(request *httpRequest, cause error) sessionAction {
+	// A client that awaits 100 Continue may or may not send the body.
+	isPersistent := request.isPersistent() && !request.expectsContinue()
+	if s.writeRefusal(request, cause, isPersistent) != nil {
+		return actionAbort
 	}
-	http.Error(writer, "holdfast: "+err.Error(), status)
-}
-
-// singleListener gives an http.Server one connection, and ends that server with it.
-type singleListener struct {
-	conn       net.Conn
-	isAccepted bool
-	ended      chan struct{}
-}
-
-func (l *singleListener) Accept() (net.Conn, error) {
-	if l.isAccepted {
-		<-l.ended
-		return nil, net.ErrClosed
+	if !isPersistent || copyBody(bufio.NewWriter(io.Discard), s.requests.Reader, request.bodySize) != nil {
+		return actionDrainAndClose
 	}
-	l.isAccepted = true
-	return l.conn, nil
+	s.requests.watchForMessage()
+	return actionContinue
 }
 
-func (l *singleListener) Close() error { return nil }
+// refuseAndClose answers a request after which no other can be found.
+func (s *httpSession) refuseAndClose(cause error) sessionAction {
+	if s.writeRefusal(&httpRequest{}, cause, false) != nil {
+		return actionAbort
+	}
+	return actionDrainAndClose
+}
 
-func (l *singleListener) Addr() net.Addr { return l.conn.LocalAddr() }
+func (s *httpSession) writeRefusal(request *httpRequest, cause error, isPersistent bool) error {
+	if s.ctx.Err() != nil {
+		return s.ctx.Err()
+	}
+	s.logger.Warn("HTTP proxy request failed", "client", s.client.RemoteAddr().String(), "error", cause)
+	response := httpResponse{status: http.StatusBadGateway}
+	if failure, hasStatus := errors.AsType[statusError](cause); hasStatus {
+		response.status = failure.status
+	}
+	response.reason = http.StatusText(response.status)
+	body := fmt.Sprintf("holdfast: %v\n", cause)
+	fields := headerFields{
+		{"Content-Type", "text/plain; charset=utf-8"}, {"X-Content-Type-Options", "nosniff"}, {"Content-Length", strconv.Itoa(len(body))},
+	}
+	if request.method == http.MethodHead {
+		body = ""
+	}
+	_, err := io.WriteString(s.client, response.encode(fields.appendConnection(request.version, isPersistent))+body)
+	return err
+}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,6 +21,10 @@ import (
 
 // dialHTTPProxy returns a connection to a new proxy, whose services lead to targets. "erp" is denied.
 func dialHTTPProxy(t *testing.T, targets map[string]net.Addr) net.Conn {
+	return dialHTTPProxyOn(t, listenAsProxy(t), targets)
+}
+
+func dialHTTPProxyOn(t *testing.T, listener net.Listener, targets map[string]net.Addr) net.Conn {
 	table := address.NewTable([]address.Service{{Name: "printers", Ranges: mustSucceed(address.ParseRanges([]string{"10.20.0.0/24"}, []string{"tcp/80"}))}})
 	getTable := func(context.Context, bool) (*address.Table, error) { return table, nil }
 	dial := func(_ context.Context, _ string, route address.Route) (net.Conn, error) {
@@ -30,7 +35,6 @@ func dialHTTPProxy(t *testing.T, targets map[string]net.Addr) net.Conn {
 		}
 		return nil, apierror.NoTerminator
 	}
-	listener := listenLoopback(t)
 	go func() { _ = ServeHTTP(t.Context(), listener, getTable, dial, discardLogger) }()
 	return dialAddress(t, listener.Addr())
 }
@@ -156,5 +160,96 @@ func TestHTTPProxyUpgradeIsAByteStream(t *testing.T) {
 	relay.Abort(client)
 	if data, err := io.ReadAll(serverInput); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("got %q and error=%v after the client's reset, expected ECONNRESET", data, err)
+	}
+}
+
+func TestHTTPProxyRepeatsNoRequest(t *testing.T) {
+	for method, expected := range map[string]string{"POST": "HTTP/1.1 502 ", "GET": ""} {
+		listener := listenLoopback(t)
+		client := dialHTTPProxy(t, map[string]net.Addr{"wms": listener.Addr()})
+		fmt.Fprint(client, "GET http://wms/ HTTP/1.1\r\nHost: wms\r\n\r\n")
+		server, clientInput := newTestPeer(t, mustSucceed(listener.Accept())), bufio.NewReader(client)
+		mustSucceed(http.ReadRequest(server.input))
+		server.sendText("HTTP/1.1 204 No Content\r\n\r\n")
+		requireStatus(t, clientInput, http.StatusNoContent)
+		fmt.Fprint(client, method+" http://wms/ HTTP/1.1\r\nHost: wms\r\nIdempotency-Key: 1\r\n\r\n")
+		mustSucceed(http.ReadRequest(server.input))
+		server.conn.Close()
+		// A repetition would wait in the listener's queue. After an EOF the client itself decides whether to repeat.
+		if reply, err := clientInput.ReadString('\n'); !strings.HasPrefix(reply, expected) || (expected == "") != errors.Is(err, io.EOF) {
+			t.Errorf("method=%s: got %q and error=%v, expected %q", method, reply, err, expected)
+		}
+	}
+}
+
+func TestHTTPProxyDiscardsBodyOfRefusedRequest(t *testing.T) {
+	conn := dialHTTPProxy(t, nil)
+	input, body := bufio.NewReader(conn), strings.Repeat(embeddedRequest, 200_000)
+	for _, rest := range []string{
+		fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body), fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body), "\r\n",
+	} {
+		mustSucceed(fmt.Fprint(conn, "POST http://erp/ HTTP/1.1\r\nHost: erp\r\n"+rest))
+		header := requireStatus(t, input, http.StatusForbidden)
+		mustSucceed(input.Discard(mustSucceed(strconv.Atoi(header.Get("Content-Length")))))
+	}
+}
+
+func TestHTTPProxyClosesAfterAmbiguousRequest(t *testing.T) {
+	for rest, expectedStatus := range map[string]int{
+		"Content-Length: 1\r\nContent-Length: 2\r\n\r\n":        http.StatusBadRequest,
+		"Content-Length: +1\r\n\r\n":                            http.StatusBadRequest,
+		"Content-Length : 1\r\n\r\n":                            http.StatusBadRequest,
+		"X: a\rContent-Length: 1\r\n\r\n":                       http.StatusBadRequest,
+		"Transfer-Encoding: chunked, gzip\r\n\r\n":              http.StatusBadRequest,
+		"Transfer-Encoding: chunked\r\n\r\n1\na\r\n0\r\n\r\n":   http.StatusBadRequest,
+		"Transfer-Encoding: chunked\r\n\r\n1\r\nab\r\n":         http.StatusBadRequest,
+		"Transfer-Encoding: chunked\r\n\r\n0x1\r\na\r\n":        http.StatusBadRequest,
+		"X: " + strings.Repeat("a", maxHeaderSize) + "\r\n\r\n": http.StatusRequestHeaderFieldsTooLarge,
+	} {
+		conn := dialHTTPProxy(t, map[string]net.Addr{"wms": listenLoopback(t).Addr()})
+		fmt.Fprint(conn, "POST http://wms/ HTTP/1.1\r\nHost: wms\r\n"+rest+embeddedRequest)
+		output, err := io.ReadAll(conn)
+		if text := string(output); err != nil || !strings.HasPrefix(text, fmt.Sprint("HTTP/1.1 ", expectedStatus)) || strings.Count(text, "\r\n\r\n") != 1 {
+			t.Errorf("request=%.60q: got %q and error=%v, expected only status=%d", rest, text, err, expectedStatus)
+		}
+	}
+}
+
+func TestHTTPProxyForwardsOneBodySize(t *testing.T) {
+	for fields, expected := range map[string]string{
+		"Connection: Content-Length, X\r\nX: 1\r\nContent-Length: 5": "Content-Length: 5",
+		"Content-Length: 3\r\nTransfer-Encoding: chunked":            "Transfer-Encoding: chunked",
+		"Content-Length: 5, 5":                                       "Content-Length: 5",
+	} {
+		request := mustSucceed(readRequest(bufio.NewReader(strings.NewReader("POST http://wms HTTP/1.1\r\n" + fields + "\r\n\r\n"))))
+		if _, header, err := request.encodeForServer(); err != nil || header != "POST / HTTP/1.1\r\nHost: wms\r\n"+expected+"\r\n\r\n" {
+			t.Errorf("fields=%q: header=%q error=%v, expected only %q", fields, header, err, expected)
+		}
+	}
+}
+
+// vanishedListener accepts connections whose peer acknowledges nothing.
+type vanishedListener struct{ net.Listener }
+
+type vanishedConn struct{ net.Conn }
+
+func (l vanishedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return vanishedConn{conn}, err
+}
+
+func (vanishedConn) GetOutputState() relay.OutputState { return relay.OutputTimedOut }
+
+func TestHTTPProxyResetsServerOfVanishedClient(t *testing.T) {
+	target := listenLoopback(t)
+	client := dialHTTPProxyOn(t, vanishedListener{listenAsProxy(t)}, map[string]net.Addr{"wms": target.Addr()})
+	fmt.Fprint(client, "GET http://wms/ HTTP/1.1\r\nHost: wms\r\n\r\n")
+	server := newTestPeer(t, mustSucceed(target.Accept()))
+	_, err := io.WriteString(server.conn, "HTTP/1.1 200 OK\r\n\r\n")
+	for err == nil {
+		_, err = server.conn.Write(make([]byte, 1<<16))
+	}
+	if !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("Write error=%v, expected ECONNRESET", err)
 	}
 }

@@ -70,10 +70,9 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, d
 		err = fmt.Errorf("%w; use socks5h:// so that the client sends the service name", err)
 	}
 	if err != nil {
-		return nil, errors.Join(err, writeReply(incoming, socksReplies[failure]))
+		return nil, errors.Join(err, writeRefusal(incoming, encodeReply(socksReplies[failure])))
 	}
-	relay.SetResetOnClose(incoming, true)
-	if err := writeReply(incoming, replySucceeded); err != nil {
+	if _, err := incoming.Write(encodeReply(replySucceeded)); err != nil {
 		relay.Abort(outgoing)
 		return nil, err
 	}
@@ -93,7 +92,7 @@ func negotiateMethod(conn net.Conn) error {
 		return err
 	}
 	if !slices.Contains(methods, methodNoAuthentication) {
-		_, _ = conn.Write([]byte{socksVersion, methodUnacceptable})
+		_ = writeRefusal(conn, []byte{socksVersion, methodUnacceptable})
 		return fmt.Errorf("authentication methods=%v do not include 0 (none)", methods)
 	}
 	_, err = conn.Write([]byte{socksVersion, methodNoAuthentication})
@@ -117,7 +116,7 @@ func readConnectRequest(conn net.Conn) (connectRequest, error) {
 	case addressIPv6:
 		host, err = readBytes(conn, net.IPv6len)
 	default:
-		_ = writeReply(conn, replyAddressTypeNotSupported)
+		_ = writeRefusal(conn, encodeReply(replyAddressTypeNotSupported))
 		err = fmt.Errorf("address type=%d is unknown", addressType)
 	}
 	if err != nil {
@@ -128,7 +127,7 @@ func readConnectRequest(conn net.Conn) (connectRequest, error) {
 		return connectRequest{}, err
 	}
 	if command != commandConnect {
-		_ = writeReply(conn, replyCommandNotSupported)
+		_ = writeRefusal(conn, encodeReply(replyCommandNotSupported))
 		return connectRequest{}, fmt.Errorf("command=%d is not supported, expected %d (CONNECT)", command, commandConnect)
 	}
 	request := connectRequest{port: binary.BigEndian.Uint16(port)}
@@ -141,8 +140,14 @@ func readConnectRequest(conn net.Conn) (connectRequest, error) {
 	return request, nil
 }
 
-func writeReply(conn net.Conn, reply byte) error {
-	_, err := conn.Write([]byte{socksVersion, reply, 0, addressIPv4, 0, 0, 0, 0, 0, 0})
+func encodeReply(reply byte) []byte {
+	return []byte{socksVersion, reply, 0, addressIPv4, 0, 0, 0, 0, 0, 0}
+}
+
+// writeRefusal makes the close of conn deliver refusal and an EOF. Without a refusal that close is a reset.
+func writeRefusal(conn net.Conn, refusal []byte) error {
+	_, err := conn.Write(refusal)
+	relay.SetResetOnClose(conn, err != nil)
 	return err
 }
 

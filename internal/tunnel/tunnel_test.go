@@ -7,12 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
 const testTimeout = 20 * time.Second
@@ -30,6 +32,34 @@ func listenLoopback(t *testing.T) net.Listener {
 	listener := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	return listener
+}
+
+// listenAsProxy returns the listener that the proxy command uses.
+func listenAsProxy(t *testing.T) net.Listener {
+	listener := mustSucceed(relay.ListenTCP(t.Context(), "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// A killed process closes its sockets with the options that they have at that moment.
+func TestAcceptedConnectionResetsBeforeItIsServed(t *testing.T) {
+	listener := listenAsProxy(t)
+	conn := dialAddress(t, listener.Addr())
+	mustSucceed(listener.Accept()).Close()
+	if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("ReadAll error = %v, expected ECONNRESET", err)
+	}
+}
+
+func TestUnknownNameWithoutListIsNoDenial(t *testing.T) {
+	getTable := func(context.Context, bool) (*address.Table, error) {
+		return address.NewTable(nil), apierror.Unavailable
+	}
+	dial := func(context.Context, string, address.Route) (net.Conn, error) { return nil, apierror.PermissionDenied }
+	request := connectRequest{name: "label.site.example", port: 80}
+	if _, failure, err := request.dial(t.Context(), netip.AddrPort{}, getTable, dial, discardLogger); failure != failureNoList {
+		t.Errorf("failure=%d error=%v, expected failure=%d", failure, err, failureNoList)
+	}
 }
 
 func dialAddress(t *testing.T, remote net.Addr) net.Conn {
@@ -68,7 +98,7 @@ func TestForwardResetsClientWhenDialFails(t *testing.T) {
 }
 
 func TestServeSOCKS5(t *testing.T) {
-	echoServer, listener := startEchoServer(t), listenLoopback(t)
+	echoServer, listener := startEchoServer(t), listenAsProxy(t)
 	anyPort := mustSucceed(address.ParseRanges(nil, nil))
 	table := address.NewTable([]address.Service{
 		{Name: "WMS", Ranges: anyPort}, {Name: "lager-münchen", Ranges: anyPort}, {Name: "Crm", Ranges: anyPort}, {Name: "crm", Ranges: anyPort},
@@ -125,6 +155,8 @@ func TestServeSOCKS5(t *testing.T) {
 					t.Errorf("dialed %q, expected %q", actual, testCase.expectedDial)
 				}
 				requireEcho(t, conn)
+			} else if rest, err := io.ReadAll(conn); err != nil || len(rest) > 0 {
+				t.Errorf("got %q and error=%v after the refusal, expected EOF", rest, err)
 			}
 		})
 	}
