@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
@@ -136,7 +137,7 @@ func (s *dnsService) serveSockets(hostPort string, findServer findServerFunc) (*
 	if err != nil {
 		return nil, nil, err
 	}
-	listener, err := net.Listen(address.TCP, hostPort)
+	listener, err := relay.ListenTCP(s.ctx, hostPort)
 	if err != nil {
 		socket.Close()
 		return nil, nil, err

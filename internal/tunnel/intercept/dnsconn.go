@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
@@ -46,6 +48,8 @@ func (s *dnsService) answerStreams(listener net.Listener, findServer findServerF
 		if err != nil {
 			return
 		}
+		// The client reads EOF only if serve or relayReplies has found an orderly end.
+		relay.SetResetOnClose(conn, true)
 		notify(s.activity)
 		client := toClientAddress(conn.RemoteAddr())
 		server, isAccepted := findServer(address.TCP, client, toClientAddress(conn.LocalAddr()))
@@ -77,7 +81,8 @@ type dnsStream struct {
 
 func (s *dnsStream) serve(client bufferedConn) {
 	defer s.task.Finish()
-	context.AfterFunc(s.task.Context, func() { client.Close() })
+	defer client.Close()
+	context.AfterFunc(s.task.Context, func() { relay.Abort(client.Conn) })
 	if s.template.server.IsValid() && s.relayOtherProtocol(client) {
 		return
 	}
@@ -89,6 +94,8 @@ func (s *dnsStream) serve(client bufferedConn) {
 	if errors.Is(err, io.EOF) && s.upstream != nil {
 		_ = s.upstream.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		s.relaying.Wait()
+	} else if errors.Is(err, io.EOF) || os.IsTimeout(err) {
+		relay.SetResetOnClose(client.Conn, false)
 	}
 }
 
@@ -149,6 +156,7 @@ func (s *dnsStream) relayReplies() {
 	for {
 		encoded, err := s.upstream.ReadMsgHeader(nil)
 		if err != nil {
+			relay.SetResetOnClose(s.conn.Conn.(bufferedConn).Conn, !errors.Is(err, io.EOF))
 			return
 		}
 		s.task.Touch()

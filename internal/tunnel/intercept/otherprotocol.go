@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
 const (
@@ -31,6 +32,12 @@ func newBufferedConn(conn net.Conn) bufferedConn {
 }
 
 func (c bufferedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+// writeBufferedTo passes on the bytes that were inspected.
+func (c bufferedConn) writeBufferedTo(destination io.Writer) error {
+	_, err := io.CopyN(destination, c.reader, int64(c.reader.Buffered()))
+	return err
+}
 
 // isOtherProtocol reports whether the first streamPrefixSize bytes of a connection cannot start a DNS message,
 // because the records that the header counts do not fit in its length.
@@ -64,19 +71,18 @@ func (s *dnsStream) relayOtherProtocol(client bufferedConn) bool {
 		return !isSilent
 	}
 	defer socket.Close()
-	defer context.AfterFunc(s.task.Context, func() { socket.Close() })()
+	defer context.AfterFunc(s.task.Context, func() { relay.Abort(socket) })()
+	relay.SetResetOnClose(socket, true)
 	server := newBufferedConn(socket)
 	if isSilent && !waitForOtherProtocol(client, server) {
+		relay.SetResetOnClose(socket, false)
 		return false
 	}
 	_ = errors.Join(client.SetReadDeadline(time.Time{}), server.SetReadDeadline(time.Time{}))
-	results := make(chan error, 2)
-	go func() { results <- s.copyBytes(server, client) }()
-	go func() { results <- s.copyBytes(client, server) }()
-	for range cap(results) {
-		if <-results != nil {
-			break
-		}
+	if errors.Join(client.writeBufferedTo(socket), server.writeBufferedTo(client.Conn)) == nil {
+		ended := make(chan struct{})
+		relay.StartPipe(s.task.Context, client.Conn, socket, s.task.Touch, func(error) { close(ended) })
+		<-ended
 	}
 	return true
 }
@@ -99,21 +105,4 @@ func waitForOtherProtocol(client, server bufferedConn) bool {
 		return isOtherProtocol(prefix)
 	}
 	return isServerFirst
-}
-
-// copyBytes returns nil once it has passed on the EOF of source.
-func (s *dnsStream) copyBytes(destination, source bufferedConn) error {
-	buffer := make([]byte, 16<<10)
-	for {
-		size, err := source.Read(buffer)
-		if errors.Is(err, io.EOF) {
-			return destination.Conn.(interface{ CloseWrite() error }).CloseWrite()
-		} else if err != nil {
-			return err
-		}
-		s.task.Touch()
-		if _, err := destination.Write(buffer[:size]); err != nil {
-			return err
-		}
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
-	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
@@ -147,12 +145,6 @@ func (s *packetStack) AddAddress(ip netip.Addr) error {
 		return fmt.Errorf("add address=%s: %s", ip, err)
 	}
 	return nil
-}
-
-// ListenTCP requires AddAddress.
-func (s *packetStack) ListenTCP(local netip.AddrPort) (net.Listener, error) {
-	full := tcpip.FullAddress{NIC: nicID, Addr: toStackAddress(local.Addr()), Port: local.Port()}
-	return gonet.ListenTCP(s.stack, full, getNetworkProtocol(local.Addr()))
 }
 
 func getNetworkProtocol(ip netip.Addr) tcpip.NetworkProtocolNumber {

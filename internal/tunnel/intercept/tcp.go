@@ -73,8 +73,8 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 		finish()
 		return
 	}
-	incoming := &streamConn{}
-	endpoint, handshakeError := s.completeHandshake(connection.Context, source.Addr(), request, &incoming.events)
+	incoming := &streamConn{events: new(waiter.Queue)}
+	endpoint, handshakeError := s.completeHandshake(connection.Context, source.Addr(), request, incoming.events)
 	request.Complete(handshakeError != nil)
 	if handshakeError != nil {
 		relay.Abort(outgoing)
@@ -87,7 +87,7 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(relay.KeepAlive.Interval)))
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, relay.KeepAlive.Count)
 	incoming.endpoint = endpoint
-	incoming.TCPConn = gonet.NewTCPConn(&incoming.events, endpoint)
+	incoming.TCPConn = gonet.NewTCPConn(incoming.events, endpoint)
 	tunnel.StartPipe(connection.Context, incoming, outgoing, connection.Touch, s.logger, func() {
 		incoming.window.close()
 		finish()
@@ -154,7 +154,7 @@ type streamConn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
 	window   *window
-	events   waiter.Queue
+	events   *waiter.Queue
 	// isWriteClosed is set before CloseWrite or a close takes effect.
 	isClosed, isWriteClosed atomic.Bool
 	silence                 silenceMeter

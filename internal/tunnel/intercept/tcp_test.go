@@ -208,9 +208,9 @@ func openUpload(t *testing.T, hasFin bool) (conn *streamConn, reset func()) {
 	device := &queuedDevice{outbound: make(chan []byte, 64)}
 	s := mustSucceed(newPacketStack(t.Context(), device, routeEverything, nil, discardLogger))
 	t.Cleanup(s.Close)
-	conn, accepted := &streamConn{}, make(chan struct{})
+	conn, accepted := &streamConn{events: new(waiter.Queue)}, make(chan struct{})
 	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, minWindow, 1, func(request *tcp.ForwarderRequest) {
-		conn.endpoint, _ = request.CreateEndpoint(&conn.events)
+		conn.endpoint, _ = request.CreateEndpoint(conn.events)
 		request.Complete(false)
 		close(accepted)
 	}).HandlePacket)
@@ -218,7 +218,7 @@ func openUpload(t *testing.T, hasFin bool) (conn *streamConn, reset func()) {
 	fields := header.TCPFields{SeqNum: 1, AckNum: header.TCP(header.IPv4(<-device.outbound).Payload()).SequenceNumber() + 1, Flags: header.TCPFlagAck, WindowSize: 1000}
 	s.deliverPacket(encodeSegment(client, server, fields))
 	<-accepted
-	conn.TCPConn, conn.window = gonet.NewTCPConn(&conn.events, conn.endpoint), s.windows.open(conn.endpoint.SocketOptions(), 1)
+	conn.TCPConn, conn.window = gonet.NewTCPConn(conn.events, conn.endpoint), s.windows.open(conn.endpoint.SocketOptions(), 1)
 	nextSequenceNumber, expectedState := uint32(4), tcp.StateEstablished
 	if hasFin {
 		fields.Flags |= header.TCPFlagFin
