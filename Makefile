@@ -5,15 +5,17 @@ PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
 BIN := $(CURDIR)/bin
+# Every build and test then shares its entries of Go's build cache, also with other checkouts.
+export GOFLAGS += -trimpath
 
 .PHONY: build lib packages cross demo test test-all test-wine test-android test-kubernetes test-browser test-bindings lint lint-bindings generate
 
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 # The SDK as a C library. It needs a C compiler. cgo's own header has Go's types, so ours replaces it.
 lib:
-	CGO_ENABLED=1 go build -trimpath -buildmode=c-shared -ldflags=-s -o bin/libholdfast.so ./bindings/c
+	CGO_ENABLED=1 go build -buildmode=c-shared -ldflags=-s -o bin/libholdfast.so ./bindings/c
 	rm -f bin/libholdfast.h
 	cp bindings/c/holdfast.h bin/
 
@@ -59,7 +61,7 @@ test-wine:
 
 # Runs the Android executable. It needs root, and the Debian packages qemu-user and libc6-arm64-cross.
 test-android:
-	CGO_ENABLED=0 GOOS=android GOARCH=arm64 go build -trimpath -o bin/android/holdfast ./cmd/holdfast
+	CGO_ENABLED=0 GOOS=android GOARCH=arm64 go build -o bin/android/holdfast ./cmd/holdfast
 	HOLDFAST_ANDROID_BINARY="$(BIN)/android/holdfast" go test -count 1 -run '^TestAndroidExecutable' ./test/e2e
 
 # Installs the Helm chart. KUBERNETES_BIN is a directory with etcd, kube-apiserver, kubectl and helm.
