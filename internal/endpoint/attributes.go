@@ -16,9 +16,10 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// No data passes on a stream that has presented an attribute which the newest statement of its caller omits.
-// That statement resets the stream if it was current after the presentation. An earlier one may predate
-// the attribute's return, so it only suspends the stream while the host asks for a newer one.
+// No data passes on a stream that has presented an attribute which the newest statement of its caller omits, or which a
+// router has withdrawn since. A statement resets the stream if it was current after the presentation. An earlier one, or a
+// router's record, may predate the attribute's return, so it only suspends the stream while the host asks for a newer statement.
+// Each stream keeps what it has learned for as long as it exists.
 
 const (
 	// attributeSweepDelay lets one pass over the streams serve all identities of a bulk write.
@@ -46,10 +47,18 @@ type attributeLoss struct {
 	receivedAt clock.Instant
 }
 
-// presentation records the attributes that a Conn has returned to its application.
-type presentation struct {
-	// mask is as in splitAttributes. It last grew at presentedAtMs, in cluster time.
-	mask          uint32
+// attributeMask has bit n for the attribute of a token with index n. An identity has at most 64.
+type attributeMask uint64
+
+// attributeState holds what a Conn knows of its caller's attributes, and what it has returned to its application.
+type attributeState struct {
+	// statement is the newest from after the token, or nil.
+	statement *wirev1.AttributeStatement
+	// withdrawn is from routers' records, the last of which had withdrawnIndex.
+	withdrawn      attributeMask
+	withdrawnIndex uint64
+	// presented last grew at presentedAtMs, in cluster time.
+	presented     attributeMask
 	presentedAtMs int64
 	// suspendedUntil is when a suspended stream is reset, and is 0 for any other.
 	suspendedUntil clock.Instant
@@ -59,17 +68,81 @@ type presentation struct {
 	isRequestDeferred bool
 }
 
-func (c *Conn) recordPresentation(mask uint32, clusterTime time.Time) {
-	if mask == 0 {
+// findLost returns the attributes of caller that the statement omits, and those that routers have withdrawn since. s may be nil.
+func (s *attributeState) findLost(caller *secure.Caller) (omitted, withdrawn attributeMask) {
+	if s == nil {
+		return 0, 0
+	}
+	if s.statement != nil {
+		omitted = selectAttributes(caller, func(attribute string) bool { return !slices.Contains(s.statement.Attributes, attribute) })
+	}
+	if s.statement.GetStateIndex() <= s.withdrawnIndex {
+		withdrawn = s.withdrawn
+	}
+	return omitted, withdrawn
+}
+
+// visitKept calls visit for each attribute that caller has not lost, and returns their mask. s may be nil.
+func (s *attributeState) visitKept(caller *secure.Caller, visit func(attribute string)) (kept attributeMask) {
+	omitted, withdrawn := s.findLost(caller)
+	caller.VisitAttributes(func(index int, attribute string) {
+		if bit := attributeMask(1) << index; bit&^(omitted|withdrawn) != 0 {
+			kept |= bit
+			visit(attribute)
+		}
+	})
+	return kept
+}
+
+func selectAttributes(caller *secure.Caller, isSelected func(attribute string) bool) (selected attributeMask) {
+	caller.VisitAttributes(func(index int, attribute string) {
+		if isSelected(attribute) {
+			selected |= 1 << index
+		}
+	})
+	return selected
+}
+
+func (c *Conn) getOrCreateAttributes() *attributeState {
+	if c.attributes == nil {
+		c.attributes = new(attributeState)
+	}
+	return c.attributes
+}
+
+// adoptStatement keeps the endpoint's statement of the caller, if that is newer than the token and than the one that c holds.
+func (c *Conn) adoptStatement(host *hostEnd) {
+	statement := host.listener.endpoint.attributeLosses[host.caller.Identity].statement
+	if max(statement.GetIndex(), statement.GetStateIndex()) <= host.caller.Index {
 		return
 	}
-	c.presented = cmp.Or(c.presented, new(presentation))
-	if mask&^c.presented.mask != 0 {
-		c.presented.mask, c.presented.presentedAtMs = c.presented.mask|mask, clusterTime.UnixMilli()
+	if state := c.getOrCreateAttributes(); isNewerStatement(statement, state.statement) {
+		state.statement = statement
 	}
 }
 
-func (c *Conn) isSuspended() bool { return c.presented != nil && c.presented.suspendedUntil != 0 }
+// presentAttributes returns the attributes that the caller still has, and records that the application knows them.
+func (c *Conn) presentAttributes(host *hostEnd) (kept []string) {
+	c.adoptStatement(host)
+	mask := c.attributes.visitKept(host.caller, func(attribute string) { kept = append(kept, attribute) })
+	if mask == 0 {
+		return nil
+	}
+	if state := c.getOrCreateAttributes(); mask&^state.presented != 0 {
+		state.presented, state.presentedAtMs = state.presented|mask, host.listener.endpoint.trust.ClusterTime().UnixMilli()
+	}
+	return kept
+}
+
+func (c *Conn) isSuspended() bool { return c.attributes != nil && c.attributes.suspendedUntil != 0 }
+
+// getAttributes returns nil if the stream has no Conn, or that has neither presented nor lost an attribute.
+func (h *hostEnd) getAttributes() *attributeState {
+	if conn, isConn := h.Observer.(*Conn); isConn {
+		return conn.attributes
+	}
+	return nil
+}
 
 // isNewerStatement reports whether candidate supersedes held, which may be nil.
 func isNewerStatement(candidate, held *wirev1.AttributeStatement) bool {
@@ -90,36 +163,18 @@ func (e *Endpoint) applyAttributeStatement(now clock.Instant, encoded []byte) er
 	return nil
 }
 
-// splitAttributes returns the attributes that caller still has, and masks of those and of the lost ones.
-// Bit n of a mask stands for each attribute of the token whose index is n modulo 32.
-func (e *Endpoint) splitAttributes(caller *secure.Caller) (kept []string, keptMask, lostMask uint32) {
-	statement := e.attributeLosses[caller.Identity].statement
-	for index, attribute := range caller.Attributes() {
-		if statement.GetIndex() > caller.Index && !slices.Contains(statement.Attributes, attribute) {
-			lostMask |= 1 << (index % 32)
-		} else {
-			kept = append(kept, attribute)
-			keptMask |= 1 << (index % 32)
-		}
-	}
-	return kept, keptMask, lostMask
-}
-
 // attributeRequestKey names the streams that one AttributeRequest serves.
 type attributeRequestKey struct {
 	association *association
 	identity    ids.Identity
 }
 
-// sweepAttributes applies the statements to the streams, and forgets the losses that no valid token predates.
+// sweepAttributes applies the statements to the streams, and then forgets those that no valid token predates.
 func (e *Endpoint) sweepAttributes(now clock.Instant) {
 	isRequested := map[attributeRequestKey]bool{}
 	for _, listener := range e.listeners.CloneValues() {
 		for _, host := range listener.streams.CloneValues() {
-			conn, isConn := host.Observer.(*Conn)
-			if isConn && conn.presented != nil && e.reviewPresentation(now, host, conn) {
-				host.requestAttributesOnce(now, isRequested)
-			}
+			host.reviewAttributes(now, isRequested)
 		}
 	}
 	maps.DeleteFunc(e.attributeLosses, func(_ ids.Identity, loss attributeLoss) bool {
@@ -127,23 +182,38 @@ func (e *Endpoint) sweepAttributes(now clock.Instant) {
 	})
 }
 
-// reviewPresentation resumes, suspends or resets the stream of conn. It reports whether a suspension has begun.
-func (e *Endpoint) reviewPresentation(now clock.Instant, host *hostEnd, conn *Conn) (needsStatement bool) {
-	presented, statement := conn.presented, e.attributeLosses[host.caller.Identity].statement
-	var lostMask uint32
-	if statement != nil {
-		_, _, lostMask = e.splitAttributes(host.caller)
+// reviewAttributes applies what the listener knows of the caller's attributes. isRequested is as in requestAttributesOnce.
+func (h *hostEnd) reviewAttributes(now clock.Instant, isRequested map[attributeRequestKey]bool) {
+	conn, isConn := h.Observer.(*Conn)
+	if !isConn {
+		return
 	}
-	mayPredateReturn := statement.GetCurrentAtMs() != 0 && statement.GetCurrentAtMs() < presented.presentedAtMs
+	conn.adoptRecords(h)
+	if conn.reviewPresentation(now, h) {
+		h.requestAttributesOnce(now, isRequested)
+	}
+}
+
+// reviewPresentation resumes, suspends or resets the stream. It reports whether a suspension has begun.
+func (c *Conn) reviewPresentation(now clock.Instant, host *hostEnd) (needsStatement bool) {
+	c.adoptStatement(host)
+	state := c.attributes
+	if state == nil || state.presented == 0 {
+		return false
+	}
+	omitted, withdrawn := state.findLost(host.caller)
+	mayPredateReturn := state.statement.GetCurrentAtMs() != 0 && state.statement.GetCurrentAtMs() < state.presentedAtMs
+	isProven := state.presented&omitted != 0 && !mayPredateReturn
 	switch {
-	case presented.mask&lostMask == 0:
-		conn.resume(now)
-	case host.HasEnded() && !conn.isSuspended():
-	case !mayPredateReturn, conn.isSuspended() && now >= presented.suspendedUntil:
-		conn.resetForLostAttribute(now)
-	case !conn.isSuspended():
-		presented.suspendedUntil, presented.wasInputComplete = now.Add(maxSuspension), host.IsInputComplete()
-		e.config.Timers.Schedule(&clock.Timer{Fire: func(now clock.Instant) { e.reviewPresentation(now, host, conn) }}, presented.suspendedUntil)
+	case state.presented&(omitted|withdrawn) == 0:
+		c.resume(now)
+	case host.HasEnded() && !c.isSuspended():
+	case isProven, c.isSuspended() && now >= state.suspendedUntil:
+		c.resetForLostAttribute(now)
+	case !c.isSuspended():
+		state.suspendedUntil, state.wasInputComplete = now.Add(maxSuspension), host.IsInputComplete()
+		expire := func(now clock.Instant) { c.reviewPresentation(now, host) }
+		host.listener.endpoint.config.Timers.Schedule(&clock.Timer{Fire: expire}, state.suspendedUntil)
 		return true
 	}
 	return false
@@ -151,7 +221,7 @@ func (e *Endpoint) reviewPresentation(now clock.Instant, host *hostEnd, conn *Co
 
 func (c *Conn) resume(now clock.Instant) {
 	if c.isSuspended() {
-		c.presented.suspendedUntil = 0
+		c.attributes.suspendedUntil = 0
 		c.stream.HandleRelease(now)
 		c.HandleChange()
 	}
@@ -160,10 +230,10 @@ func (c *Conn) resume(now clock.Instant) {
 // resetForLostAttribute also discards the input if some may have arrived during a suspension.
 func (c *Conn) resetForLostAttribute(now clock.Instant) {
 	c.stream.Fail(now, errAttributeRemoved)
-	if c.isSuspended() && !c.presented.wasInputComplete {
+	if c.isSuspended() && !c.attributes.wasInputComplete {
 		c.stream.Abort(now)
 	}
-	c.presented.suspendedUntil = 0
+	c.attributes.suspendedUntil = 0
 	c.HandleChange()
 }
 
@@ -208,7 +278,7 @@ func (l *Listener) verifyPresentations(now clock.Instant) {
 		case host.IsAttached():
 			host.requestAttributesOnce(now, isRequested)
 		default:
-			host.Observer.(*Conn).presented.isRequestDeferred = true
+			host.getAttributes().isRequestDeferred = true
 		}
 	}
 }
@@ -216,14 +286,19 @@ func (l *Listener) verifyPresentations(now clock.Instant) {
 // verifyResumption follows each attach. A stream that only moves or fails over stays an open one, which no outage of the
 // controllers may end. wasExtended is the result of suspensionTable.isExtended before the attach.
 func (h *hostEnd) verifyResumption(now clock.Instant, wasExtended bool) {
+	if conn, isConn := h.Observer.(*Conn); isConn && conn.adoptRecords(h) {
+		h.reviewAttributes(now, map[attributeRequestKey]bool{})
+	}
 	if !h.hasPresentedBefore(maxUninformedTime) {
 		return
 	}
-	switch presented := h.Observer.(*Conn).presented; {
-	case wasExtended && (presented.isRequestDeferred || h.listener.isUninformed()):
+	// The ingress precedes an open only with a loss that a valid token predates, and this stream may have missed an earlier one.
+	h.association.advanceAudit(now)
+	switch state := h.getAttributes(); {
+	case wasExtended && (state.isRequestDeferred || h.listener.isUninformed()):
 		h.Fail(now, errRoutersUninformed)
-	case presented.isRequestDeferred:
-		presented.isRequestDeferred = false
+	case state.isRequestDeferred:
+		state.isRequestDeferred = false
 		h.association.requestAttributes(now, h.caller)
 	}
 }
@@ -231,8 +306,8 @@ func (h *hostEnd) verifyResumption(now clock.Instant, wasExtended bool) {
 // hasPresentedBefore reports whether the stream has presented an attribute more than age ago. No audit runs while
 // a listener has no stream, so only that time is known to have been without a router or a controller.
 func (h *hostEnd) hasPresentedBefore(age time.Duration) bool {
-	conn, isConn := h.Observer.(*Conn)
-	return isConn && conn.presented != nil && conn.presented.presentedAtMs < h.listener.endpoint.trust.ClusterTime().Add(-age).UnixMilli()
+	state := h.getAttributes()
+	return state != nil && state.presented != 0 && state.presentedAtMs < h.listener.endpoint.trust.ClusterTime().Add(-age).UnixMilli()
 }
 
 func (l *Listener) listPresentingStreams(age time.Duration) []*hostEnd {

@@ -28,8 +28,7 @@ func (n *network) connectPresenting() (*dial, *Stream, *Conn) {
 	n.run(time.Second)
 	client, host := n.connect(DialOptions{})
 	conn := NewConn(new(driver.Driver), host)
-	_, mask, _ := n.host.splitAttributes(host.Caller())
-	conn.recordPresentation(mask, n.host.trust.ClusterTime())
+	conn.presentAttributes(host.Side.(*hostEnd))
 	n.run(time.Second)
 	return client, host, conn
 }
@@ -91,6 +90,7 @@ func TestLostAttributeResetsStream(t *testing.T) {
 func TestNewestStateDecidesAttributesOfLaterStreams(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
 	_, host := n.connect(DialOptions{})
+	conn := NewConn(new(driver.Driver), host)
 	for index, step := range []struct {
 		stateIndex           uint64
 		attributes, expected []string
@@ -102,7 +102,7 @@ func TestNewestStateDecidesAttributesOfLaterStreams(t *testing.T) {
 	} {
 		n.sendMessage(protocol.RouteFirst, n.signAttributes(step.stateIndex, step.attributes...))
 		n.run(time.Second)
-		if kept, _, _ := n.host.splitAttributes(host.Caller()); !slices.Equal(kept, step.expected) {
+		if kept := conn.presentAttributes(host.Side.(*hostEnd)); !slices.Equal(kept, step.expected) {
 			t.Errorf("step=%d: attributes=%q, expected %q", index, kept, step.expected)
 		}
 	}

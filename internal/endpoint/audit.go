@@ -19,6 +19,8 @@ const auditRetryInterval = protocol.AuditInterval / 4
 // auditState follows an association's audits, which find circuits that only one side still holds.
 type auditState struct {
 	dueAt clock.Instant
+	// sentAt is when the last audit left.
+	sentAt clock.Instant
 	// unansweredAt is when the first audit left that no contact has followed, or clock.Never.
 	unansweredAt clock.Instant
 	// unanswered holds the request IDs of the last audit's messages.
@@ -37,6 +39,12 @@ func (a *association) scheduleAudit(now clock.Instant) {
 	a.audit.retryCount = 0
 	a.lastSilence = silence{}
 	clear(a.audit.isTried[:])
+	a.scheduleTimer()
+}
+
+// advanceAudit sends the next audit as soon as auditRetryInterval has passed since the last.
+func (a *association) advanceAudit(now clock.Instant) {
+	a.audit.dueAt = min(a.audit.dueAt, max(now.Add(suspensionAuditDelay), a.audit.sentAt.Add(auditRetryInterval)))
 	a.scheduleTimer()
 }
 
@@ -78,7 +86,7 @@ func (a *association) sendAudit(now clock.Instant) {
 	if a.audit.retryCount == 0 {
 		flags = protocol.FlagBackground
 	}
-	a.audit.dueAt = now.Add(auditRetryInterval)
+	a.audit.sentAt, a.audit.dueAt = now, now.Add(auditRetryInterval)
 	a.audit.unansweredAt = min(a.audit.unansweredAt, now)
 	a.audit.retryCount++
 	visitInSteps(a.listener.endpoint, now, &a.streams, protocol.MaxAuditSize, func(now clock.Instant, hosts []*hostEnd) {
@@ -86,16 +94,51 @@ func (a *association) sendAudit(now clock.Instant) {
 	})
 }
 
-func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, hosts []*hostEnd) {
-	circuits, audit := make([]wirev1.AuditedCircuit, len(hosts)), &wirev1.Audit{}
+// newAudit lists the circuits that hosts use.
+func newAudit(hosts []*hostEnd) *wirev1.Audit {
+	circuits, audit := make([]wirev1.AuditedCircuit, len(hosts)), &wirev1.Audit{HasAttributes: true}
 	for index, host := range hosts {
-		if host.usesCircuit() {
-			circuits[index] = wirev1.AuditedCircuit{
-				Sequence: host.sequence, IdentityId: uint32(host.caller.Identity), KeyPrefix: host.caller.KeyPrefix, Index: host.index,
-			}
-			audit.Circuits = append(audit.Circuits, &circuits[index])
+		if audited := &circuits[index]; host.usesCircuit() {
+			audited.Sequence, audited.Index = host.sequence, host.index
+			audited.IdentityId, audited.KeyPrefix = uint32(host.caller.Identity), host.caller.KeyPrefix
+			held := host.describeAttributes()
+			audited.TokenIndex, audited.AttributeDigest = held.TokenIndex, held.Digest
+			audit.Circuits = append(audit.Circuits, audited)
 		}
 	}
+	return audit
+}
+
+// AuditRouter lists every circuit to a router that has just accepted the listener's bind, which then judges them all.
+// It may have restarted, or have sent a denial or an attribute record on a connection that has ended.
+func (l *Listener) AuditRouter(now clock.Instant, router ids.Router) {
+	visitInSteps(l.endpoint, now, &l.associations, 1, func(now clock.Instant, batch []*association) {
+		audited := batch[0]
+		header := protocol.Header{
+			Path: audited.findPathFrom(router), Kind: protocol.KindMessage, IsReturn: true, Incarnation: audited.incarnation, Binding: l.binding,
+		}
+		visitInSteps(l.endpoint, now, &audited.streams, protocol.MaxAuditSize, func(_ clock.Instant, hosts []*hostEnd) {
+			if audit := newAudit(hosts); len(audit.Circuits) > 0 {
+				audit.IsForEgress = true
+				l.send(protocol.FlagBackground, &header, encodeMessage(&wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Audit{Audit: audit}}))
+			}
+		})
+	})
+}
+
+// findPathFrom returns a known path from router to the ingress, or else one that only names both.
+func (a *association) findPathFrom(router ids.Router) protocol.Path {
+	for _, path := range a.paths {
+		if path.Len() > 0 && path.Source() == router {
+			return path
+		}
+	}
+	path, _ := protocol.NewPath(slices.Compact([]ids.Router{router, a.ingress})...) // One or two distinct routers are a valid path.
+	return path
+}
+
+func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, hosts []*hostEnd) {
+	audit := newAudit(hosts)
 	a.listener.lastRequestID++
 	a.audit.unanswered = append(a.audit.unanswered, a.listener.lastRequestID)
 	message := &wirev1.CircuitMessage{RequestId: a.listener.lastRequestID, Body: &wirev1.CircuitMessage_Audit{Audit: audit}}
@@ -172,7 +215,10 @@ func (a *association) computeResumeDeadline(now, closedAt clock.Instant, resumeW
 
 func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, body []byte) {
 	message := &wirev1.CircuitMessage{}
-	if message.UnmarshalVT(body) != nil || !l.applyStatements(now, header.Path, message) {
+	if message.UnmarshalVT(body) != nil {
+		return
+	}
+	if l.storeAttributeRecords(now, header, message.AttributeRecords); !l.applyStatements(now, header.Path, message) {
 		return
 	}
 	if message.GetProbe() != nil || (message.GetClosed() != nil && message.RequestId != 0) {
@@ -234,5 +280,14 @@ func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters
 				found.scheduleTimer()
 			}
 		}
+	}
+}
+
+// ExpireCircuits treats each ingress as silent for protocol.AuditTimeout. It follows protocol.ResumeTimeout in which policy
+// has left the listener no router, so that no ingress could report its closed circuits.
+func (l *Listener) ExpireCircuits(now clock.Instant) {
+	for _, each := range l.associations.Values() {
+		each.expiresAt = now
+		each.scheduleTimer()
 	}
 }

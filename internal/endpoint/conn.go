@@ -27,8 +27,8 @@ type Conn struct {
 	// watchers is nil until Done or Watch is called.
 	watchers *watchers
 	isQueued bool
-	// presented is nil until PeerAttributes has returned an attribute.
-	presented *presentation
+	// attributes is nil until PeerAttributes has returned an attribute, or the caller has lost one.
+	attributes *attributeState
 }
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
@@ -39,6 +39,9 @@ func NewConn(driver *driver.Driver, source *Stream) *Conn {
 	}
 	conn := &Conn{monitor: monitor{driver: driver.GetOrCreateGroup(identity)}, stream: source}
 	source.Observer = conn
+	if host, isHost := source.Side.(*hostEnd); isHost {
+		conn.adoptRecords(host)
+	}
 	return conn
 }
 
@@ -179,9 +182,7 @@ func (c *Conn) PeerAttributes() []string {
 	if !isHost {
 		return nil
 	}
-	kept, keptMask, _ := host.listener.endpoint.splitAttributes(host.caller)
-	c.recordPresentation(keptMask, host.listener.endpoint.trust.ClusterTime())
-	return kept
+	return c.presentAttributes(host)
 }
 
 // LocalAddr returns the client's identity name, or the host's service name.

@@ -70,6 +70,7 @@ type Listener struct {
 	// ranges is nil until AdoptRanges.
 	ranges            *wirev1.ServiceStatement
 	partialStatements []partialStatement
+	attributeRecords  attributeRecordTable
 
 	// pendingOpens holds the opens that wait for their turn or for a handshake, and that the ingress has not closed.
 	pendingOpens ordered.Map[ids.Circuit, *pendingOpen]
@@ -121,6 +122,7 @@ func (e *Endpoint) Listen(config ListenerConfig) *Listener {
 		refusals:          map[secure.StreamID]error{},
 	}
 	listener.sweepTimer.Fire = listener.sweep
+	listener.attributeRecords.timer.Fire = listener.applyAttributeRecords
 	if e.scheduler == nil {
 		scheduler := overload.NewScheduler(overload.Config{
 			MinRate: overload.MinOpenRate,
@@ -214,6 +216,7 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	l.endedQueue, l.tombstones = fifo.Queue[endedStream]{}, tombstoneTable{}
 	l.associations = ordered.Map[associationKey, *association]{}
 	l.endpoint.config.Timers.Cancel(&l.sweepTimer)
+	l.endpoint.config.Timers.Cancel(&l.attributeRecords.timer)
 	l.endpoint.listeners.Delete(l.binding)
 }
 

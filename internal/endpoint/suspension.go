@@ -111,6 +111,11 @@ func (t *suspensionTable) add(now clock.Instant, added *suspension) {
 	t.endpoint.config.Timers.ScheduleBy(&t.timer, now.Add(suspensionAuditDelay))
 }
 
+func (t *suspensionTable) contains(host *hostEnd) bool {
+	caller := t.callers.Get(host.getSuspensionKey())
+	return caller != nil && caller.streams.Has(host)
+}
+
 // isExtended reports whether host is suspended, and would have ended by now without its service's resume_timeout_ms.
 func (t *suspensionTable) isExtended(now clock.Instant, host *hostEnd) bool {
 	caller := t.callers.Get(host.getSuspensionKey())
@@ -192,11 +197,16 @@ func auditSuspended(callers []*suspendedCaller) {
 	audits := map[*Listener]*wirev1.Audit{}
 	for _, caller := range callers {
 		if audits[caller.listener] == nil {
-			listeners, audits[caller.listener] = append(listeners, caller.listener), new(wirev1.Audit)
+			listeners, audits[caller.listener] = append(listeners, caller.listener), &wirev1.Audit{HasAttributes: true}
+		}
+		var held protocol.HeldAttributes
+		for _, each := range caller.streams.Values() {
+			held = held.Merge(each.host.describeAttributes())
 		}
 		audit := audits[caller.listener]
 		audit.Circuits = append(audit.Circuits, &wirev1.AuditedCircuit{
 			Sequence: caller.lastSequence, IdentityId: uint32(caller.identity), KeyPrefix: caller.keyPrefix, Index: caller.index,
+			TokenIndex: held.TokenIndex, AttributeDigest: held.Digest,
 		})
 	}
 	for _, l := range listeners {

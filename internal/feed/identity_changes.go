@@ -24,6 +24,10 @@ func (c *heldChange) findOnlyMember() uint32 {
 	return 0
 }
 
+func (c *heldChange) mayRemoveAttribute() bool {
+	return len(c.RemovedAttributes) > 0 || c.IsOpaque && c.IsLoss
+}
+
 func (c *heldChange) measureSize() int { return changeOverhead + c.SizeVT() }
 
 // identityChanges holds every change of an identity after horizon and up to a replica's index, and some earlier ones.
@@ -34,6 +38,8 @@ type identityChanges struct {
 	byMember map[uint32][]*heldChange
 	size     int
 	horizon  uint64
+	// attributeLossIndex is that of the last change that may have removed an attribute, or 0.
+	attributeLossIndex uint64
 	// overflow stands for the losses that were dropped for want of space, or is nil.
 	overflow *heldChange
 }
@@ -44,6 +50,9 @@ func (c *identityChanges) addChange(now clock.Instant, change *wirev1.IdentityCh
 	}
 	held := &heldChange{change, decodeRanges(change.Ranges), now.Add(changeRetention)}
 	c.queue = append(c.queue, held)
+	if held.mayRemoveAttribute() {
+		c.attributeLossIndex = change.Index
+	}
 	c.byMember[held.findOnlyMember()] = append(c.byMember[held.findOnlyMember()], held)
 	for c.size += held.measureSize(); c.size > maxHistorySize; {
 		if dropped := c.dropFirst(); dropped.IsLoss {

@@ -31,6 +31,9 @@ type Replica struct {
 	isDiverged bool
 	// divergenceIndex is the index at which the records of another history last replaced those of r, or 0.
 	divergenceIndex uint64
+	// resetIndex is the index at which a history that may have undone changes last replaced that of r. It is 0 from resetExpiresAt on.
+	resetIndex     uint64
+	resetExpiresAt clock.Instant
 }
 
 // Index returns the log index of the state that r equals, or 0.
@@ -147,6 +150,9 @@ func (r *Replica) commitTransfer(now clock.Instant, finished *transfer) {
 	}
 	if finished.isReset {
 		r.changes, heldIndex = identityChanges{}, 0
+		if r.head != nil {
+			r.resetIndex, r.resetExpiresAt = head.Index, now.Add(changeRetention)
+		}
 	}
 	if finished.identityHorizon > heldIndex {
 		r.changes.horizon = finished.identityHorizon
@@ -191,6 +197,9 @@ func (r *Replica) continueHead(next *wirev1.FeedHead) *wirev1.FeedHead {
 func (r *Replica) RemoveExpired(now clock.Instant) {
 	r.changes.removeExpired(now)
 	r.known.removeExpired(now)
+	if now >= r.resetExpiresAt {
+		r.resetIndex = 0
+	}
 }
 
 // Capture returns a function that builds the saved form of r as of this call. The function may run on any goroutine.

@@ -73,21 +73,3 @@ func (r *Replica) FindRecord(id ids.Identity) (record policy.Identity, isValid b
 	state := r.findState(uint32(id), known, 0)
 	return state.Identity, state.isValid()
 }
-
-// FindAttributeLoss returns the last index at which id may have lost an attribute that a valid token has.
-// It returns 0 if there is none, or if r has no record of id.
-func (r *Replica) FindAttributeLoss(id ids.Identity) uint64 {
-	known := r.known.findIdentity(uint32(id))
-	if known == nil {
-		return 0
-	}
-	for _, change := range r.changes.listChanges(uint32(id), known.scannedIndex) {
-		if len(change.RemovedAttributes) > 0 || change.IsOpaque && change.IsLoss {
-			known.attributeLossIndex = change.Index
-		}
-	}
-	if known.scannedIndex = r.Index(); known.attributeLossIndex <= r.changes.horizon {
-		return 0
-	}
-	return known.attributeLossIndex
-}

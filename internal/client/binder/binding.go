@@ -138,6 +138,7 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 	}
 	if !b.isBound {
 		binder.Logger.Info("bound service", "service", l.options.Service, "router", a.Router().Name)
+		l.endpoint.AuditRouter(now, a.RouterID())
 	}
 	if l.state == listenerDraining {
 		b.sendUnbind(&wirev1.Unbind{IsDraining: true})
@@ -145,7 +146,7 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 	if lifetime, _ := l.endpoint.MeasureRangesLifetime(); lifetime > 2*protocol.HeartbeatInterval {
 		b.refreshAt = min(b.refreshAt, now.Add(lifetime/2))
 	}
-	b.isBound = true
+	b.isBound, l.isRefusedByEveryRouter = true, false
 	b.tokenSerial = serial
 	a.RecordBind()
 	l.firstBoundAt = cmp.Or(l.firstBoundAt, max(now, 1))
@@ -168,8 +169,8 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 		l.signedBinding = l.endpoint.Binding()
 	} else {
 		l.signedBinding = cmp.Or(l.signedBinding, l.predecessor)
-		l.adoptSavedRanges()
 	}
+	l.adoptSavedRanges(statement)
 	l.updateRefusal()
 	binder.identity.ObserveIndex(statement.Index)
 	l.endpoint.AdoptRanges(&wirev1.ServiceStatement{
@@ -206,10 +207,11 @@ func (b *binding) handleNotice(now clock.Instant, message *wirev1.EdgeMessage) {
 	b.isBound = false
 	l.recordRevocation(err)
 	b.retry.Record(binder.Loop, now, err)
-	if !failure.IsDenial(err) || apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN) {
-		return
+	if message.GetUnbound().Error.GetReason() == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN {
+		l.resumeDeadline = now.Add(protocol.ResumeTimeout)
+	} else if failure.IsDenial(err) {
+		l.replaceEndpoint(now, err)
 	}
-	l.replaceEndpoint(now, err)
 }
 
 // sendUnbind completes unbind and sends it.

@@ -53,9 +53,13 @@ func (l *Listener) isPredecessor(statement *wirev1.ListenerStatement) bool {
 	return l.predecessor != 0 && ids.Binding(statement.Binding) == l.predecessor && l.binder.identity.Credentials().PublicKey().Equal(ed25519.PublicKey(statement.HostKey))
 }
 
-// adoptSavedRanges keeps a router from undoing, with the predecessor's statement, a later change that the predecessor knew of.
-func (l *Listener) adoptSavedRanges() {
-	if ranges := l.options.Checkpoint.GetRanges(); ranges != nil {
+// adoptSavedRanges keeps statement from undoing a later change that an earlier process knew of. It may be the
+// predecessor's, or come from a controller that is behind.
+func (l *Listener) adoptSavedRanges(statement *wirev1.ListenerStatement) {
+	saved := l.options.Checkpoint
+	// The indexes of another cluster do not compare.
+	isComparable := l.isPredecessor(statement) || saved.GetClusterId() == l.binder.identity.Credentials().ClusterID
+	if ranges := saved.GetRanges(); isComparable && ranges.GetIndex() > statement.Index {
 		l.endpoint.AdoptRanges(ranges.CloneVT())
 	}
 }
@@ -76,6 +80,7 @@ func (l *Listener) saveCheckpoint() {
 	}
 	next := &wirev1.ListenerCheckpoint{
 		FormatVersion: checkpointVersion, Trust: l.binder.endpoint.Trust().NewCheckpoint(), Binding: uint64(l.signedBinding), Ranges: l.endpoint.CopyRanges(),
+		ClusterId: l.binder.identity.Credentials().ClusterID,
 	}
 	hasSameRanges := slices.Equal(next.Ranges.GetAddresses(), l.saved.GetRanges().GetAddresses()) && slices.Equal(next.Ranges.GetPorts(), l.saved.GetRanges().GetPorts())
 	if !hasSameRanges || next.Binding != l.saved.GetBinding() || next.Trust.GetBootTimeNs() != l.saved.GetTrust().GetBootTimeNs() {

@@ -73,6 +73,10 @@ type Listener struct {
 	index      uint64
 	serviceID  ids.Service
 	revocation revocation
+	// resumeDeadline is protocol.ResumeTimeout after policy last took a router away, or 0.
+	resumeDeadline clock.Instant
+	// isRefusedByEveryRouter says that policy has left the host no router since its last bind.
+	isRefusedByEveryRouter bool
 	// isAddressable is from the newest bind of endpoint, and is false before the first.
 	isAddressable bool
 	checkpointState
@@ -183,6 +187,7 @@ func (l *Listener) reconcile(now clock.Instant) {
 		l.saveCheckpoint()
 	}
 	l.updateRouters(now)
+	l.enforceResumeDeadline(now)
 }
 
 // reconcileBindings binds through routers in order until RouterCount healthy ones

@@ -3,6 +3,7 @@ package binder
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -37,6 +38,7 @@ func (l *Listener) isRevokedBy(err error) bool {
 // recordRevocation remembers err if it is a definite denial of the host, and newer than its binds.
 func (l *Listener) recordRevocation(err error) {
 	denial, _ := errors.AsType[*apierror.Error](err)
+	l.isRefusedByEveryRouter = l.isRefusedByEveryRouter || apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN)
 	// A pending block and the end of a staff session have no index, and routers enforce them.
 	if l.isRevokedBy(err) && denial.Index != math.MaxUint64 && denial.Index > l.revocation.index {
 		l.revocation = revocation{index: denial.Index, reportedAt: l.binder.endpoint.Trust().ClusterTime(), cause: err}
@@ -47,6 +49,21 @@ func (l *Listener) recordRevocation(err error) {
 			b.refreshAt = 0
 		}
 	}
+}
+
+// enforceResumeDeadline ends the circuits if no router has replaced the one that policy has taken away.
+// A suspended stream stays while the host may have a permitted router that is only down.
+func (l *Listener) enforceResumeDeadline(now clock.Instant) {
+	if l.resumeDeadline == 0 || !l.pollDeadline(now, l.resumeDeadline) {
+		return
+	}
+	if l.resumeDeadline = 0; slices.ContainsFunc(l.bindings.Values(), func(b *binding) bool { return b.isBound }) {
+		return
+	}
+	if l.isRefusedByEveryRouter {
+		l.endpoint.EndSuspensions(now)
+	}
+	l.endpoint.ExpireCircuits(now)
 }
 
 // SetHealthy says whether the listener's target works. An unhealthy listener stays bound and refuses

@@ -37,6 +37,16 @@ func (c *Caller) Name() string {
 // Attributes returns the token's attributes in a new slice.
 func (c *Caller) Attributes() []string { return strings.Split(c.texts, textSeparator)[1:] }
 
+// VisitAttributes calls visit with the index and the name of each of the token's attributes. It does not allocate.
+func (c *Caller) VisitAttributes(visit func(index int, attribute string)) {
+	_, rest, hasMore := strings.Cut(c.texts, textSeparator)
+	for index := 0; hasMore; index++ {
+		var attribute string
+		attribute, rest, hasMore = strings.Cut(rest, textSeparator)
+		visit(index, attribute)
+	}
+}
+
 // VerifyCaller checks that the sender of hello holds the key of a token that,
 // by itself or with a grant, allows a dial of service. Call CheckCaller too.
 func (v Verifier) VerifyCaller(hello *Hello, service ids.Service) (*Caller, error) {

@@ -13,7 +13,7 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// Party is one end of a circuit. Identity is 0 for a terminator that a router hosts.
+// Party is one end of a circuit. Identity is 0 for a terminator that a router hosts, and KeyPrefix then identifies its target.
 type Party struct {
 	Identity  ids.Identity
 	KeyPrefix uint64
@@ -28,6 +28,8 @@ type Access struct {
 	ServiceName string
 	// Router is the party's own: the ingress of a client, or the egress of a host.
 	Router ids.Router
+	// Terminator is as in policy.Access.
+	Terminator uint32
 }
 
 // newQuestion returns the input of policy.Check, for an access that was allowed at allowedIndex.
@@ -35,7 +37,7 @@ func (a *Access) newQuestion(allowedIndex uint64) policy.Access {
 	party := policy.Party{ID: a.Identity, KeyPrefix: a.KeyPrefix}
 	question := policy.Access{Index: allowedIndex, Service: a.Service, ServiceNameHash: protocol.HashName(a.ServiceName)}
 	if a.IsHost {
-		question.Host, question.Egress = party, a.Router
+		question.Host, question.Egress, question.Terminator = party, a.Router, a.Terminator
 	} else {
 		question.Client, question.Ingress = party, a.Router
 	}

@@ -64,6 +64,10 @@ type access struct {
 	isFetchingProofs bool
 	// requestsAttributes says that no controller has answered the host's last AttributeRequest.
 	requestsAttributes bool
+	// announcedLossIndex is the FindAttributeLoss that the host was last told of.
+	announcedLossIndex uint64
+	// audited is from the audits that the replica could not judge, for lack of the client's record.
+	audited protocol.HeldAttributes
 	// recordRequest is nil unless the ingress has been asked for the client's record.
 	recordRequest *recordRequest
 }
@@ -90,6 +94,7 @@ func (e *Egress) findAccess(bound *terminator, key accessKey) (entry *access, is
 		// A frame that was held for that bind may be a minute old, and its dial has failed.
 		e.dropHeldFrames(entry)
 		entry.terminator, entry.checkedIndex, entry.denial = bound, entry.refusal.Index, nil
+		entry.announcedLossIndex = 0
 	}
 	return entry, isRebound
 }
@@ -149,8 +154,15 @@ func (e *Egress) sendToIngress(now clock.Instant, entry *access, message *wirev1
 
 // sendToHost sends message ahead of the access's held frames.
 func (e *Egress) sendToHost(entry *access, message *wirev1.CircuitMessage) {
-	toHost := protocol.Header{Path: entry.path, Kind: protocol.KindMessage, Incarnation: entry.incarnation, Binding: entry.binding}
+	e.sendHostMessage(entry.terminator, entry.newHostHeader(), message)
+}
+
+func (a *access) newHostHeader() protocol.Header {
+	return protocol.Header{Path: a.path, Kind: protocol.KindMessage, Incarnation: a.incarnation, Binding: a.binding}
+}
+
+func (e *Egress) sendHostMessage(bound *terminator, header protocol.Header, message *wirev1.CircuitMessage) {
 	// Marshaling fails only for required fields, and proto3 has none.
 	body, _ := message.MarshalVT()
-	entry.terminator.host.conn.Send(toHost.Flow(), protocol.FrameRouted, protocol.FlagUrgent, toHost.Append(e.scratch[:0]), body)
+	bound.host.conn.Send(header.Flow(), protocol.FrameRouted, protocol.FlagUrgent, header.Append(e.scratch[:0]), body)
 }

@@ -99,6 +99,7 @@ func (e *Egress) recordVerdict(entry *access, reply *wirev1.RevalidateReply, ind
 	if statement := reply.AttributeStatements[uint32(entry.identity)]; statement != nil && entry.path.Len() > 0 {
 		e.sendToHost(entry, &wirev1.CircuitMessage{AttributeStatement: statement})
 	}
+	e.judgeAuditedAttributes(entry)
 	// A controller that is behind the bind denies the host.
 	isDenied := controllers.ContainsID(reply.Denied, index)
 	if reply.Index < entry.checkedIndex || isDenied && reply.Index < entry.terminator.own.claimedIndex {

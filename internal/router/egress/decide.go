@@ -75,6 +75,9 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 		return true
 	}
 	if !entry.isHeld && !e.mustHold(entry, header, isNew) {
+		if header.Kind == protocol.KindOpen {
+			e.precedeOpen(entry, header.Sequence)
+		}
 		e.followAllow(now, entry)
 		return true
 	}
@@ -107,6 +110,7 @@ func (e *Egress) followAllow(now clock.Instant, entry *access) {
 	if isUnjudged || e.lacksVerdict(entry, entry.checkedIndex) {
 		e.checks.Add(entry, now.Add(protocol.ReportInterval))
 	}
+	e.announceAttributeLoss(entry)
 	e.announceCloseOnExpiry(now, entry, entry.claimedIndex)
 }
 
@@ -116,6 +120,7 @@ func (e *Egress) reviewAccess(now clock.Instant, entry *access) {
 	case e.pool.IsBlocked(entry.identity), isDenied && !denial.IsSuspected:
 		e.holdAccess(now, entry)
 	case isDenied:
+		e.announceAttributeLoss(entry)
 		e.checks.Add(entry, now)
 	default:
 		e.followAllow(now, entry)

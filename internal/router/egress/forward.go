@@ -5,6 +5,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -124,8 +125,7 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 	if request := message.GetAttributeRequest(); request != nil {
 		key := accessKey{binding: header.Binding, keyPrefix: request.KeyPrefix, identity: ids.Identity(request.IdentityId), ingress: header.Ingress()}
 		if entry, _ := e.findAccess(bound, key); entry != nil {
-			entry.requestsAttributes = true
-			e.checks.Add(entry, now.Add(protocol.ReportInterval/4))
+			e.requestStatement(now, entry)
 		}
 		return false
 	}
@@ -134,7 +134,9 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 		// A suspended stream has no ingress.
 		ingress = 0
 	}
-	for _, audited := range message.GetAudit().GetCircuits() {
+	audit := message.GetAudit()
+	var corrections feed.AttributeCorrections
+	for _, audited := range audit.GetCircuits() {
 		key := accessKey{binding: header.Binding, keyPrefix: audited.KeyPrefix, identity: ids.Identity(audited.IdentityId), ingress: ingress}
 		entry, isNew := e.findAccess(bound, key)
 		// A host may fill only half of the table, so that it cannot crowd out opens.
@@ -149,6 +151,10 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 		if isNew || entry.denial != nil {
 			e.reviewAccess(now, entry)
 		}
+		corrections.Add(e.auditAttributes(now, entry, protocol.ReadHeldAttributes(audit, audited)))
 	}
-	return ingress != 0
+	for _, correction := range corrections.BuildMessages() {
+		e.sendHostMessage(bound, header.NewReply(protocol.KindMessage), correction)
+	}
+	return ingress != 0 && !audit.GetIsForEgress()
 }

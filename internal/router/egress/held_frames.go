@@ -48,6 +48,9 @@ func (e *Egress) dropHeldFrames(entry *access) {
 // releaseHeldFrames ends the wait of entry, and passes its frames to the host.
 func (e *Egress) releaseHeldFrames(entry *access) {
 	for _, frame := range entry.held {
+		if frame.isOpen {
+			e.precedeOpen(entry, frame.flow.Circuit)
+		}
 		entry.terminator.host.conn.Send(frame.flow, protocol.FrameRouted, frame.flags, frame.encoded, nil)
 	}
 	e.dropHeldFrames(entry)

@@ -12,23 +12,24 @@ import (
 
 func (t *terminator) describeHost(egress ids.Router) controllers.Access {
 	party := controllers.Party{Identity: ids.Identity(t.presence.HostId), KeyPrefix: token.KeyPrefix(t.presence.HostKey)}
-	return controllers.Access{Party: party, IsHost: true, Service: ids.Service(t.presence.ServiceId), ServiceName: t.serviceName, Router: egress}
+	return controllers.Access{
+		Party: party, IsHost: true, Service: ids.Service(t.presence.ServiceId), ServiceName: t.serviceName, Router: egress, Terminator: t.presence.TerminatorId,
+	}
 }
 
 // enforceHostDenial withdraws bound if the replica denies it, and reports whether it has.
-// Only the configuration removes a terminator that the router hosts.
 func (e *Egress) enforceHostDenial(now clock.Instant, bound *terminator) (isWithdrawn bool) {
 	denial, isDenied := e.pool.FindDefiniteDenial(bound.describeHost(e.Self), bound.own.checkedIndex)
-	if isWithdrawn = isDenied && bound.presence.HostId != 0; isWithdrawn {
+	if isDenied {
 		e.withdrawTerminator(now, bound, denial.NewError())
 	}
-	return isWithdrawn
+	return isDenied
 }
 
 // reviewHost follows a loss that may concern the host of bound.
 func (e *Egress) reviewHost(now clock.Instant, bound *terminator) {
 	host, replica := ids.Identity(bound.presence.HostId), e.pool.Feed
-	if host == 0 || e.enforceHostDenial(now, bound) {
+	if e.enforceHostDenial(now, bound) {
 		return
 	}
 	if record, _ := replica.FindRecord(host); record.RequiresSession {

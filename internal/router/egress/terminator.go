@@ -62,7 +62,7 @@ type terminator struct {
 	isUnresponsive bool
 }
 
-// Bind adds or updates a terminator that grant allows. grant is nil for one that the router hosts.
+// Bind adds or updates a terminator that grant allows. For one that the router hosts, grant has only the index of its configuration.
 func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presence *wirev1.Presence, grant *wirev1.BindReply) error {
 	binding := ids.Binding(presence.Binding)
 	keyPrefix := token.KeyPrefix(presence.HostKey)
@@ -77,7 +77,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 		return apierror.FromProto(newBlockedError(ids.Identity(presence.HostId)))
 	case bound != nil && (bound.presence.ServiceId != presence.ServiceId || bound.presence.HostId != presence.HostId):
 		return apierror.New(apierror.InvalidArgument, "binding=%x already belongs to service_id=%d", binding, bound.presence.ServiceId)
-	case bound == nil && (grant != nil && e.bindCounts[keyPrefix] >= MaxBindCount || e.terminators.Len() >= MaxTerminatorCount):
+	case bound == nil && (presence.HostId != 0 && e.bindCounts[keyPrefix] >= MaxBindCount || e.terminators.Len() >= MaxTerminatorCount):
 		return &apierror.Error{Code: apierror.Overloaded, RetryAfter: time.Second, Message: fmt.Sprintf(
 			"too many listeners at this router: identity_count=%d limit=%d, router_count=%d limit=%d",
 			e.bindCounts[keyPrefix], MaxBindCount, e.terminators.Len(), MaxTerminatorCount)}
@@ -108,7 +108,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 	if grant.GetRequiresSession() {
 		bound.sessionExpiryMs = max(1, grant.SessionExpiryMs)
 	}
-	bound.isStatementOutdated = grant != nil && e.pool.IsOutdatedAnswer(grant.Index)
+	bound.isStatementOutdated = presence.HostId != 0 && e.pool.IsOutdatedAnswer(grant.Index)
 	if bound.isStatementOutdated {
 		e.checks.Defer(&bound.own)
 	}

@@ -144,7 +144,7 @@ func (h *Host) queueEvent(size int, event func(now clock.Instant)) {
 	}
 }
 
-// Configure replaces the set of terminators. Streams of removed ones continue. config is nil if the router has none.
+// Configure replaces the set of terminators. Streams of removed ones continue, unless the egress withdraws them. config is nil if the router has none.
 func (h *Host) Configure(config *wirev1.RouterConfig) {
 	h.queueEvent(0, func(now clock.Instant) {
 		h.configured = config

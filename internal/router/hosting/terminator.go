@@ -23,7 +23,9 @@ type terminator struct {
 	// config never changes. The listener holds the current addresses and ports.
 	config   *wirev1.HostedTerminator
 	listener *endpoint.Listener
-	backend  *relay.Backend
+	// index is that of the first configuration that has listed the terminator. The egress ends its streams if a later state lacks it.
+	index   uint64
+	backend *relay.Backend
 	// ctx ends when the terminator is removed, and with it the health checks.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -33,7 +35,7 @@ type terminator struct {
 }
 
 func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminator) error {
-	t := &terminator{host: h, config: config}
+	t := &terminator{host: h, config: config, index: h.configured.GetIndex()}
 	var err error
 	t.backend, err = relay.NewBackend(relay.Options{
 		Service:        config.ServiceName,
@@ -139,7 +141,7 @@ func (t *terminator) announceHealth(err error) {
 		HostKey:      token.HashTarget(config.Target),
 	}
 	t.host.options.RunStep(func(now clock.Instant) {
-		if err := t.host.options.Egress.Bind(now, t.host.uplink, config.ServiceName, presence, nil); err != nil {
+		if err := t.host.options.Egress.Bind(now, t.host.uplink, config.ServiceName, presence, &wirev1.BindReply{Index: t.index}); err != nil {
 			t.host.options.Logger.Error("a hosted terminator is not announced", "terminator", config.Name, "error", err)
 		}
 	})

@@ -212,7 +212,10 @@ func (c *circuit) sendOnRoute(now clock.Instant, isOpen bool, flags protocol.Fla
 		if selected.awaitedAt <= selected.receivedAt {
 			selected.awaitedAt = now
 		}
-		target.sendStatements(now, flags, *header, c.client.shared)
+		target.sendStatement(now, flags, *header)
+		if message := c.client.newAttributeMessage(now); message != nil {
+			target.sendMessage(now, flags, *header, message)
+		}
 	}
 	if target.links.Send(now, flags, header, segment) {
 		return true

@@ -28,6 +28,10 @@ type identityState struct {
 	attributeExpiresAt clock.Instant
 	// The identity may have lost an attribute at attributeLossIndex. A controller at checkedIndex would have sent a statement of that.
 	attributeLossIndex, checkedIndex uint64
+	// lossExpiresAt is when the last token from before attributeLossIndex has expired.
+	lossExpiresAt clock.Instant
+	// announcements has the listeners that have been sent the last loss and the statement.
+	announcements map[*listener]*announcement
 }
 
 // listClients accepts nil, for an identity with no connection.
@@ -91,6 +95,7 @@ func (c *Client) Detach(now clock.Instant, resumeTimeout time.Duration) {
 	}
 	c.shared.clients = slices.DeleteFunc(c.shared.clients, func(other *Client) bool { return other == c })
 	if len(c.shared.clients) == 0 {
+		c.shared.discardAnnouncements()
 		delete(c.ingress.identities, c.identity)
 	}
 	c.ingress.clients.Delete(c)

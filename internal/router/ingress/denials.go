@@ -26,7 +26,7 @@ func (c *Client) describeAccess(cached *service) controllers.Access {
 
 func (l *listener) describeHost(egress ids.Router) controllers.Access {
 	party := controllers.Party{Identity: l.host, KeyPrefix: l.hostKeyPrefix}
-	return controllers.Access{Party: party, IsHost: true, Service: l.service.id, Router: egress}
+	return controllers.Access{Party: party, IsHost: true, Service: l.service.id, Router: egress, Terminator: l.terminatorID}
 }
 
 // enforceLosses ends what the feed denies, whether or not any controller does.

@@ -33,6 +33,8 @@ type listener struct {
 	learnedUntil clock.Instant
 	// closes is nil unless the listener has a Closed to acknowledge.
 	closes *closeQueue
+	// announcements holds the unacknowledged ones by their request ID.
+	announcements map[uint64]*announcement
 }
 
 func (l *listener) hasCircuits() bool   { return len(l.circuits) > 0 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -87,6 +88,7 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 			source.acknowledgedStatement = message.RequestId
 		}
 		source.acknowledgeCloses(now, message.RequestId)
+		source.finishAnnouncement(message.RequestId)
 	case message.CloseOnSessionExpiryIndex != 0 && source.hasEgress(path):
 		source.recordCloseOnExpiry(message.CloseOnSessionExpiryIndex)
 	case len(message.AccessUpdate.GetLiftedBlocks()) > 0 && source.hasEgress(path):
@@ -105,16 +107,21 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 
 func (t *Ingress) answerAudit(now clock.Instant, source *listener, flags protocol.Flags, path protocol.Path, audit *wirev1.Audit) *wirev1.AuditReply {
 	reply := new(wirev1.AuditReply)
+	var corrections feed.AttributeCorrections
 	for _, audited := range audit.Circuits {
 		if found := t.findCircuit(source, audited.Sequence); found != nil {
 			found.confirmedAt = now
+			corrections.Add(found.auditAttributes(protocol.ReadHeldAttributes(audit, audited)))
 		} else {
 			reply.UnknownSequences = append(reply.UnknownSequences, audited.Sequence)
 		}
 	}
 	if source != nil {
 		source.recordArrival(now, flags, path)
-		source.announceStatements(now, nil)
+		source.announceStatement(now)
+		for _, correction := range corrections.BuildMessages() {
+			source.sendMessage(now, 0, protocol.Header{Path: path, Binding: source.binding}, correction)
+		}
 		reply.Routes = source.routes.encodeRoutes()
 	}
 	return reply

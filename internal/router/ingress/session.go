@@ -8,7 +8,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/policy"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -34,6 +33,8 @@ type session struct {
 	// tokenIndex is the log index of the login. At keyIndex, the key with keyID was committed.
 	tokenIndex, keyIndex uint64
 	keyID                token.KeyID
+	// attributes are those of the token.
+	attributes []string
 	// hasLostKey says that the key has since been removed.
 	hasLostKey bool
 	// nameHash is the protocol.HashName of the identity.
@@ -131,15 +132,10 @@ func (c *Client) verifyToken(now clock.Instant) {
 // expiry holds even if an earlier token lasts longer, as it does after session_ttl was lowered.
 func (c *Client) adoptSession(now clock.Instant, claims *token.Session, keyIndex uint64) {
 	s := &c.session
-	s.isUnverified, s.hasLostKey = false, false
+	s.isUnverified, s.hasLostKey, s.attributes = false, false, claims.Attributes
 	s.expiryMs, s.tokenIndex, s.keyIndex, s.keyID = claims.ExpiresAt.UnixMilli(), claims.Index, keyIndex, claims.KeyID
 	s.usableUntilMs, s.nameHash, s.isRequired = s.expiryMs, protocol.HashName(claims.IdentityName), claims.IsStaff
 	c.pool.Feed.LearnSession(claims)
-	// The replica may have started after the loss.
-	record, isValid := c.pool.Feed.FindRecord(c.identity)
-	if isValid && claims.Index < c.pool.Feed.Index() && !policy.ContainsAll(record.Attributes, claims.Attributes) {
-		c.shared.attributeLossIndex = max(c.shared.attributeLossIndex, claims.Index+1)
-	}
 	c.reviewSession(now)
 	c.listServices(now)
 }

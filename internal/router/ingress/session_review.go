@@ -32,12 +32,13 @@ func (t *Ingress) reviewSessions(now clock.Instant) {
 			client.reviewSession(now)
 		}
 		client.announceSession()
+		client.announceAttributes(now)
 	}
 }
 
 // reviewSession requires a verified token.
 func (c *Client) reviewSession(now clock.Instant) {
-	s, shared, replica := &c.session, c.shared, c.pool.Feed
+	s, replica := &c.session, c.pool.Feed
 	if s.reviewedVersion = replica.Version(); replica.Index() == 0 {
 		return
 	}
@@ -51,8 +52,7 @@ func (c *Client) reviewSession(now clock.Instant) {
 	}
 	record, isValid := replica.FindRecord(c.identity)
 	s.isRequired = s.isRequired || record.RequiresSession
-	shared.attributeLossIndex = max(shared.attributeLossIndex, replica.FindAttributeLoss(c.identity))
-	if !isValid || shared.attributeLossIndex > shared.checkedIndex {
+	if c.recordAttributeLoss(now); !isValid || c.lacksAttributeStatement() {
 		c.ingress.identityChecks.Add(c, now)
 	}
 }

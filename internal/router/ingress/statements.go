@@ -11,8 +11,8 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// A host enforces its service's addresses and ports, and passes on its callers' attributes. Its own routers may
-// reach no informed controller, so the ingress also gives it the controllers' signed statements of both.
+// A host enforces its service's addresses and ports. Its own routers may reach no informed
+// controller, so the ingress also gives it the controllers' signed statement of them.
 
 // maxProbeOverhead bounds the other fields of a message that holds a statement.
 const maxProbeOverhead = 32
@@ -56,7 +56,7 @@ func (s *service) storeStatement(now clock.Instant, index uint64, encoded []byte
 		targets = s.listKnownListeners()
 	}
 	for _, target := range targets {
-		target.announceStatements(now, nil)
+		target.announceStatement(now)
 	}
 }
 
@@ -71,46 +71,22 @@ func (s *service) listKnownListeners() (known []*listener) {
 	return known
 }
 
-// storeAttributeStatement takes that of an answer at index, and tells the listeners that the identity has circuits to. Absence removes nothing.
-func (c *Client) storeAttributeStatement(now clock.Instant, index uint64, encoded []byte) {
-	shared := c.shared
-	if shared.checkedIndex = max(shared.checkedIndex, index); len(encoded) == 0 || index < shared.attributeIndex {
-		return
-	}
-	isNew := !bytes.Equal(encoded, shared.attributeStatement)
-	isTold := map[*listener]bool{}
-	shared.attributeStatement = encoded
-	shared.attributeIndex = index
-	shared.attributeExpiresAt = now.Add(protocol.KeySetLifetime)
-	for _, client := range shared.clients {
-		for _, each := range client.circuits.Values() {
-			if isNew && !isTold[each.listener] {
-				isTold[each.listener] = true
-				each.listener.announceStatements(now, shared)
-			}
-		}
-	}
-}
-
-// announceStatements is sendStatements on each route, if the listener has circuits.
-func (l *listener) announceStatements(now clock.Instant, caller *identityState) {
+// announceStatement is sendStatement on each route, if the listener has circuits.
+func (l *listener) announceStatement(now clock.Instant) {
 	for _, current := range l.routes.routes {
 		if l.hasCircuits() {
-			l.sendStatements(now, 0, protocol.Header{Path: current.path, Binding: l.binding}, caller)
+			l.sendStatement(now, 0, protocol.Header{Path: current.path, Binding: l.binding})
 		}
 	}
 }
 
-// sendStatements sends what the listener may lack, on the path and in the flow of header, so that it precedes
-// an open with that header. caller may be nil.
-func (l *listener) sendStatements(now clock.Instant, flags protocol.Flags, header protocol.Header, caller *identityState) {
+// sendStatement sends the service's statement if the listener may lack it, on the path and in the flow of header, so that it
+// precedes an open with that header.
+func (l *listener) sendStatement(now clock.Instant, flags protocol.Flags, header protocol.Header) {
 	if held := &l.service.statement; held.requestID != l.acknowledgedStatement && held.requestID != 0 {
 		for _, message := range held.buildMessages() {
 			l.sendMessage(now, flags, header, message)
 		}
-	}
-	if caller != nil && now < caller.attributeExpiresAt {
-		l.sendMessage(now, flags, header, &wirev1.CircuitMessage{AttributeStatement: caller.attributeStatement})
 	}
 }
 

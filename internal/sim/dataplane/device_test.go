@@ -41,6 +41,8 @@ type device struct {
 	listenerCount int
 	// rejectionRate is the share of streams that the host's application rejects unread.
 	rejectionRate float64
+	// observeAccept, if set, gets each stream that the host's application takes.
+	observeAccept func(end *streamEnd)
 	// rejectionCode replaces REJECTED unless it is 0.
 	rejectionCode apierror.Code
 	// hasLostRouterSilently says that it has held a connection to a router that did not answer.

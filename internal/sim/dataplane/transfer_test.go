@@ -155,7 +155,9 @@ func (d *device) acceptStream(now clock.Instant, stream *endpoint.Stream) {
 	d.trace("%s accepts stream %d", d.name, t.number)
 	end := &streamEnd{transfer: t, owner: d, startCount: d.startCount}
 	t.hosts = append(t.hosts, end)
-	end.start(stream, t.replySize, t.hostPeriod)
+	if end.start(stream, t.replySize, t.hostPeriod); d.observeAccept != nil {
+		d.observeAccept(end)
+	}
 }
 
 func (e *streamEnd) start(stream *endpoint.Stream, size int, period time.Duration) {

@@ -110,7 +110,9 @@ type ListenerCheckpoint struct {
 	// The last binding of the service and instance for which a controller has signed a statement.
 	Binding uint64 `protobuf:"fixed64,3,opt,name=binding,proto3" json:"binding,omitempty"`
 	// The newest addresses and ports that the listener knew.
-	Ranges        *ServiceStatement `protobuf:"bytes,4,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges *ServiceStatement `protobuf:"bytes,4,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	// The cluster whose log index ranges has. v0.5.0 and earlier releases save none.
+	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *ListenerCheckpoint) GetRanges() *ServiceStatement {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *ListenerCheckpoint) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // HostingCheckpoint is the same for the terminators that a router hosts.
@@ -299,12 +308,14 @@ const file_holdfast_wire_v1_checkpoint_proto_rawDesc = "" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12 \n" +
 	"\fboot_time_ns\x18\x04 \x01(\x03R\n" +
 	"bootTimeNs\x12)\n" +
-	"\x11keys_boot_time_ns\x18\x05 \x01(\x03R\x0ekeysBootTimeNs\"\xca\x01\n" +
+	"\x11keys_boot_time_ns\x18\x05 \x01(\x03R\x0ekeysBootTimeNs\"\xe9\x01\n" +
 	"\x12ListenerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\x05trust\x18\x02 \x01(\v2!.holdfast.wire.v1.TrustCheckpointR\x05trust\x12\x18\n" +
 	"\abinding\x18\x03 \x01(\x06R\abinding\x12:\n" +
-	"\x06ranges\x18\x04 \x01(\v2\".holdfast.wire.v1.ServiceStatementR\x06ranges\"\x89\x01\n" +
+	"\x06ranges\x18\x04 \x01(\v2\".holdfast.wire.v1.ServiceStatementR\x06ranges\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\"\x89\x01\n" +
 	"\x11HostingCheckpoint\x127\n" +
 	"\x05trust\x18\x01 \x01(\v2!.holdfast.wire.v1.TrustCheckpointR\x05trust\x12;\n" +
 	"\bbindings\x18\x02 \x03(\v2\x1f.holdfast.wire.v1.HostedBindingR\bbindings\"v\n" +

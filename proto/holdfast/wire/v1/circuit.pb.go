@@ -45,6 +45,8 @@ type CircuitMessage struct {
 	// To a listener: an encoded Signed ServiceStatement, and AttributeStatement. Either may be absent.
 	ServiceStatement   []byte `protobuf:"bytes,40,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
 	AttributeStatement []byte `protobuf:"bytes,41,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
+	// To a listener, from the ingress or the egress. If the frame's header has a sequence, they precede that circuit's open.
+	AttributeRecords []*AttributeRecord `protobuf:"bytes,42,rep,name=attribute_records,json=attributeRecords,proto3" json:"attribute_records,omitempty"`
 	// From an egress to an ingress: an index at which the listener's service has close_on_session_expiry, or 0.
 	CloseOnSessionExpiryIndex uint64 `protobuf:"varint,90,opt,name=close_on_session_expiry_index,json=closeOnSessionExpiryIndex,proto3" json:"close_on_session_expiry_index,omitempty"`
 	// To a listener, in place of a service_statement that fits no frame.
@@ -196,6 +198,13 @@ func (x *CircuitMessage) GetServiceStatement() []byte {
 func (x *CircuitMessage) GetAttributeStatement() []byte {
 	if x != nil {
 		return x.AttributeStatement
+	}
+	return nil
+}
+
+func (x *CircuitMessage) GetAttributeRecords() []*AttributeRecord {
+	if x != nil {
+		return x.AttributeRecords
 	}
 	return nil
 }
@@ -567,6 +576,85 @@ func (x *AttributeRequest) GetKeyPrefix() uint64 {
 	return 0
 }
 
+// AttributeRecord is what a router's replica knows of a caller's attributes at index. It is not signed, so it only removes
+// attributes, and only from the streams through the frame's ingress whose token precedes index and whose circuit does not follow it.
+type AttributeRecord struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	KeyPrefix  uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	Index      uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Each is a protocol.HashAttribute. With is_complete the caller has only these attributes, and otherwise it has none of them.
+	AttributeHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=attribute_hashes,json=attributeHashes,proto3" json:"attribute_hashes,omitempty"`
+	IsComplete      bool     `protobuf:"varint,5,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AttributeRecord) Reset() {
+	*x = AttributeRecord{}
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributeRecord) ProtoMessage() {}
+
+func (x *AttributeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributeRecord.ProtoReflect.Descriptor instead.
+func (*AttributeRecord) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AttributeRecord) GetIdentityId() uint32 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *AttributeRecord) GetKeyPrefix() uint64 {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return 0
+}
+
+func (x *AttributeRecord) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AttributeRecord) GetAttributeHashes() []uint64 {
+	if x != nil {
+		return x.AttributeHashes
+	}
+	return nil
+}
+
+func (x *AttributeRecord) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // StatementFragment is a range of an encoded Signed ServiceStatement. The ranges are sent in order, on one path.
 type StatementFragment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -579,7 +667,7 @@ type StatementFragment struct {
 
 func (x *StatementFragment) Reset() {
 	*x = StatementFragment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +679,7 @@ func (x *StatementFragment) String() string {
 func (*StatementFragment) ProtoMessage() {}
 
 func (x *StatementFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +692,7 @@ func (x *StatementFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementFragment.ProtoReflect.Descriptor instead.
 func (*StatementFragment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatementFragment) GetOffset() uint32 {
@@ -631,15 +719,19 @@ func (x *StatementFragment) GetData() []byte {
 // Audit lists circuits that the listener holds. It keeps them alive at the
 // ingress, and keeps their accesses checked at the egress.
 type Audit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Circuits      []*AuditedCircuit      `protobuf:"bytes,1,rep,name=circuits,proto3" json:"circuits,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Circuits []*AuditedCircuit      `protobuf:"bytes,1,rep,name=circuits,proto3" json:"circuits,omitempty"`
+	// The circuits have token_index and attribute_digest. v0.5.0 and earlier releases send neither.
+	HasAttributes bool `protobuf:"varint,2,opt,name=has_attributes,json=hasAttributes,proto3" json:"has_attributes,omitempty"`
+	// The listener has just bound at the egress, which passes this audit to no ingress.
+	IsForEgress   bool `protobuf:"varint,3,opt,name=is_for_egress,json=isForEgress,proto3" json:"is_for_egress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +743,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +756,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Audit) GetCircuits() []*AuditedCircuit {
@@ -674,20 +766,38 @@ func (x *Audit) GetCircuits() []*AuditedCircuit {
 	return nil
 }
 
+func (x *Audit) GetHasAttributes() bool {
+	if x != nil {
+		return x.HasAttributes
+	}
+	return false
+}
+
+func (x *Audit) GetIsForEgress() bool {
+	if x != nil {
+		return x.IsForEgress
+	}
+	return false
+}
+
 // AuditedCircuit repeats fields of the header of the circuit's open.
 type AuditedCircuit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	IdentityId    uint32                 `protobuf:"varint,2,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
-	KeyPrefix     uint64                 `protobuf:"fixed64,3,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sequence   uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IdentityId uint32                 `protobuf:"varint,2,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	KeyPrefix  uint64                 `protobuf:"fixed64,3,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	Index      uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// The index of the caller's token, and the sum of protocol.DigestAttribute over the attributes that the stream still has.
+	// Both are 0 if it has none.
+	TokenIndex      uint64 `protobuf:"varint,5,opt,name=token_index,json=tokenIndex,proto3" json:"token_index,omitempty"`
+	AttributeDigest uint64 `protobuf:"fixed64,6,opt,name=attribute_digest,json=attributeDigest,proto3" json:"attribute_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AuditedCircuit) Reset() {
 	*x = AuditedCircuit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +809,7 @@ func (x *AuditedCircuit) String() string {
 func (*AuditedCircuit) ProtoMessage() {}
 
 func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +822,7 @@ func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedCircuit.ProtoReflect.Descriptor instead.
 func (*AuditedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditedCircuit) GetSequence() uint64 {
@@ -743,6 +853,20 @@ func (x *AuditedCircuit) GetIndex() uint64 {
 	return 0
 }
 
+func (x *AuditedCircuit) GetTokenIndex() uint64 {
+	if x != nil {
+		return x.TokenIndex
+	}
+	return 0
+}
+
+func (x *AuditedCircuit) GetAttributeDigest() uint64 {
+	if x != nil {
+		return x.AttributeDigest
+	}
+	return 0
+}
+
 type AuditReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Circuits that the ingress does not hold.
@@ -757,7 +881,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +893,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +906,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditReply) GetUnknownSequences() []uint64 {
@@ -821,7 +945,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +957,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +970,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Closed) GetSequences() []uint64 {
@@ -885,7 +1009,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1021,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1034,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{11}
 }
 
 type Acknowledgment struct {
@@ -921,7 +1045,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1057,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1070,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{12}
 }
 
 // Denied resets every circuit of one identity between this ingress and this
@@ -966,7 +1090,7 @@ type Denied struct {
 
 func (x *Denied) Reset() {
 	*x = Denied{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1102,7 @@ func (x *Denied) String() string {
 func (*Denied) ProtoMessage() {}
 
 func (x *Denied) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1115,7 @@ func (x *Denied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denied.ProtoReflect.Descriptor instead.
 func (*Denied) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Denied) GetIdentityId() uint32 {
@@ -1041,7 +1165,7 @@ type NoListener struct {
 
 func (x *NoListener) Reset() {
 	*x = NoListener{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1177,7 @@ func (x *NoListener) String() string {
 func (*NoListener) ProtoMessage() {}
 
 func (x *NoListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1190,7 @@ func (x *NoListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoListener.ProtoReflect.Descriptor instead.
 func (*NoListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NoListener) GetHasExited() bool {
@@ -1087,7 +1211,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x90\t\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xe0\t\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -1103,7 +1227,8 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04load\x12Q\n" +
 	"\x11attribute_request\x18x \x01(\v2\".holdfast.wire.v1.AttributeRequestH\x00R\x10attributeRequest\x12+\n" +
 	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12/\n" +
-	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatement\x12@\n" +
+	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatement\x12N\n" +
+	"\x11attribute_records\x18* \x03(\v2!.holdfast.wire.v1.AttributeRecordR\x10attributeRecords\x12@\n" +
 	"\x1dclose_on_session_expiry_index\x18Z \x01(\x04R\x19closeOnSessionExpiryIndex\x12R\n" +
 	"\x12statement_fragment\x18[ \x01(\v2#.holdfast.wire.v1.StatementFragmentR\x11statementFragment\x125\n" +
 	"\x16requests_client_record\x18\xa0\x01 \x01(\bR\x14requestsClientRecord\x12D\n" +
@@ -1132,21 +1257,35 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
 	"\n" +
-	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\"^\n" +
+	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\"\xb3\x01\n" +
+	"\x0fAttributeRecord\x12\x1f\n" +
+	"\videntity_id\x18\x01 \x01(\rR\n" +
+	"identityId\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12)\n" +
+	"\x10attribute_hashes\x18\x04 \x03(\x06R\x0fattributeHashes\x12\x1f\n" +
+	"\vis_complete\x18\x05 \x01(\bR\n" +
+	"isComplete\"^\n" +
 	"\x11StatementFragment\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x1d\n" +
 	"\n" +
 	"total_size\x18\x02 \x01(\rR\ttotalSize\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"E\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x90\x01\n" +
 	"\x05Audit\x12<\n" +
-	"\bcircuits\x18\x01 \x03(\v2 .holdfast.wire.v1.AuditedCircuitR\bcircuits\"\x82\x01\n" +
+	"\bcircuits\x18\x01 \x03(\v2 .holdfast.wire.v1.AuditedCircuitR\bcircuits\x12%\n" +
+	"\x0ehas_attributes\x18\x02 \x01(\bR\rhasAttributes\x12\"\n" +
+	"\ris_for_egress\x18\x03 \x01(\bR\visForEgress\"\xce\x01\n" +
 	"\x0eAuditedCircuit\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\videntity_id\x18\x02 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x03 \x01(\x06R\tkeyPrefix\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x92\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vtoken_index\x18\x05 \x01(\x04R\n" +
+	"tokenIndex\x12)\n" +
+	"\x10attribute_digest\x18\x06 \x01(\x06R\x0fattributeDigest\"\x92\x01\n" +
 	"\n" +
 	"AuditReply\x12+\n" +
 	"\x11unknown_sequences\x18\x01 \x03(\x04R\x10unknownSequences\x12/\n" +
@@ -1185,58 +1324,60 @@ func file_holdfast_wire_v1_circuit_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_circuit_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*CircuitMessage)(nil),    // 0: holdfast.wire.v1.CircuitMessage
 	(*NeighborQuery)(nil),     // 1: holdfast.wire.v1.NeighborQuery
 	(*NeighborStatus)(nil),    // 2: holdfast.wire.v1.NeighborStatus
 	(*AccessUpdate)(nil),      // 3: holdfast.wire.v1.AccessUpdate
 	(*AttributeRequest)(nil),  // 4: holdfast.wire.v1.AttributeRequest
-	(*StatementFragment)(nil), // 5: holdfast.wire.v1.StatementFragment
-	(*Audit)(nil),             // 6: holdfast.wire.v1.Audit
-	(*AuditedCircuit)(nil),    // 7: holdfast.wire.v1.AuditedCircuit
-	(*AuditReply)(nil),        // 8: holdfast.wire.v1.AuditReply
-	(*Closed)(nil),            // 9: holdfast.wire.v1.Closed
-	(*Probe)(nil),             // 10: holdfast.wire.v1.Probe
-	(*Acknowledgment)(nil),    // 11: holdfast.wire.v1.Acknowledgment
-	(*Denied)(nil),            // 12: holdfast.wire.v1.Denied
-	(*NoListener)(nil),        // 13: holdfast.wire.v1.NoListener
-	(*Load)(nil),              // 14: holdfast.wire.v1.Load
-	(*SlowLink)(nil),          // 15: holdfast.wire.v1.SlowLink
-	(*IdentityRecords)(nil),   // 16: holdfast.wire.v1.IdentityRecords
-	(*RelayedBlock)(nil),      // 17: holdfast.wire.v1.RelayedBlock
-	(*Route)(nil),             // 18: holdfast.wire.v1.Route
-	(*v1.Error)(nil),          // 19: holdfast.v1.Error
-	(*Successor)(nil),         // 20: holdfast.wire.v1.Successor
+	(*AttributeRecord)(nil),   // 5: holdfast.wire.v1.AttributeRecord
+	(*StatementFragment)(nil), // 6: holdfast.wire.v1.StatementFragment
+	(*Audit)(nil),             // 7: holdfast.wire.v1.Audit
+	(*AuditedCircuit)(nil),    // 8: holdfast.wire.v1.AuditedCircuit
+	(*AuditReply)(nil),        // 9: holdfast.wire.v1.AuditReply
+	(*Closed)(nil),            // 10: holdfast.wire.v1.Closed
+	(*Probe)(nil),             // 11: holdfast.wire.v1.Probe
+	(*Acknowledgment)(nil),    // 12: holdfast.wire.v1.Acknowledgment
+	(*Denied)(nil),            // 13: holdfast.wire.v1.Denied
+	(*NoListener)(nil),        // 14: holdfast.wire.v1.NoListener
+	(*Load)(nil),              // 15: holdfast.wire.v1.Load
+	(*SlowLink)(nil),          // 16: holdfast.wire.v1.SlowLink
+	(*IdentityRecords)(nil),   // 17: holdfast.wire.v1.IdentityRecords
+	(*RelayedBlock)(nil),      // 18: holdfast.wire.v1.RelayedBlock
+	(*Route)(nil),             // 19: holdfast.wire.v1.Route
+	(*v1.Error)(nil),          // 20: holdfast.v1.Error
+	(*Successor)(nil),         // 21: holdfast.wire.v1.Successor
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
-	6,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
-	8,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
-	9,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
-	10, // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
-	11, // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
-	12, // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
-	13, // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
-	14, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
+	7,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
+	9,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
+	10, // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
+	11, // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
+	12, // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
+	13, // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
+	14, // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
+	15, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
 	4,  // 8: holdfast.wire.v1.CircuitMessage.attribute_request:type_name -> holdfast.wire.v1.AttributeRequest
-	5,  // 9: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
-	3,  // 10: holdfast.wire.v1.CircuitMessage.access_update:type_name -> holdfast.wire.v1.AccessUpdate
-	15, // 11: holdfast.wire.v1.CircuitMessage.slow_link:type_name -> holdfast.wire.v1.SlowLink
-	1,  // 12: holdfast.wire.v1.CircuitMessage.neighbor_query:type_name -> holdfast.wire.v1.NeighborQuery
-	2,  // 13: holdfast.wire.v1.CircuitMessage.neighbor_status:type_name -> holdfast.wire.v1.NeighborStatus
-	16, // 14: holdfast.wire.v1.AccessUpdate.client_record:type_name -> holdfast.wire.v1.IdentityRecords
-	17, // 15: holdfast.wire.v1.AccessUpdate.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	7,  // 16: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	18, // 17: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	19, // 18: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	19, // 19: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	17, // 20: holdfast.wire.v1.Denied.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	20, // 21: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 9: holdfast.wire.v1.CircuitMessage.attribute_records:type_name -> holdfast.wire.v1.AttributeRecord
+	6,  // 10: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
+	3,  // 11: holdfast.wire.v1.CircuitMessage.access_update:type_name -> holdfast.wire.v1.AccessUpdate
+	16, // 12: holdfast.wire.v1.CircuitMessage.slow_link:type_name -> holdfast.wire.v1.SlowLink
+	1,  // 13: holdfast.wire.v1.CircuitMessage.neighbor_query:type_name -> holdfast.wire.v1.NeighborQuery
+	2,  // 14: holdfast.wire.v1.CircuitMessage.neighbor_status:type_name -> holdfast.wire.v1.NeighborStatus
+	17, // 15: holdfast.wire.v1.AccessUpdate.client_record:type_name -> holdfast.wire.v1.IdentityRecords
+	18, // 16: holdfast.wire.v1.AccessUpdate.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	8,  // 17: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	19, // 18: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	20, // 19: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	20, // 20: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	18, // 21: holdfast.wire.v1.Denied.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	21, // 22: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }
@@ -1266,7 +1407,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_circuit_proto_rawDesc), len(file_holdfast_wire_v1_circuit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

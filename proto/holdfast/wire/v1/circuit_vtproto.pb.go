@@ -47,6 +47,13 @@ func (m *CircuitMessage) CloneVT() *CircuitMessage {
 		copy(tmpBytes, rhs)
 		r.AttributeStatement = tmpBytes
 	}
+	if rhs := m.AttributeRecords; rhs != nil {
+		tmpContainer := make([]*AttributeRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AttributeRecords = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -233,6 +240,31 @@ func (m *AttributeRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *AttributeRecord) CloneVT() *AttributeRecord {
+	if m == nil {
+		return (*AttributeRecord)(nil)
+	}
+	r := new(AttributeRecord)
+	r.IdentityId = m.IdentityId
+	r.KeyPrefix = m.KeyPrefix
+	r.Index = m.Index
+	r.IsComplete = m.IsComplete
+	if rhs := m.AttributeHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AttributeHashes = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AttributeRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *StatementFragment) CloneVT() *StatementFragment {
 	if m == nil {
 		return (*StatementFragment)(nil)
@@ -261,6 +293,8 @@ func (m *Audit) CloneVT() *Audit {
 		return (*Audit)(nil)
 	}
 	r := new(Audit)
+	r.HasAttributes = m.HasAttributes
+	r.IsForEgress = m.IsForEgress
 	if rhs := m.Circuits; rhs != nil {
 		tmpContainer := make([]*AuditedCircuit, len(rhs))
 		for k, v := range rhs {
@@ -288,6 +322,8 @@ func (m *AuditedCircuit) CloneVT() *AuditedCircuit {
 	r.IdentityId = m.IdentityId
 	r.KeyPrefix = m.KeyPrefix
 	r.Index = m.Index
+	r.TokenIndex = m.TokenIndex
+	r.AttributeDigest = m.AttributeDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -475,6 +511,23 @@ func (this *CircuitMessage) EqualVT(that *CircuitMessage) bool {
 	}
 	if string(this.AttributeStatement) != string(that.AttributeStatement) {
 		return false
+	}
+	if len(this.AttributeRecords) != len(that.AttributeRecords) {
+		return false
+	}
+	for i, vx := range this.AttributeRecords {
+		vy := that.AttributeRecords[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AttributeRecord{}
+			}
+			if q == nil {
+				q = &AttributeRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.CloseOnSessionExpiryIndex != that.CloseOnSessionExpiryIndex {
 		return false
@@ -858,6 +911,43 @@ func (this *AttributeRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *AttributeRecord) EqualVT(that *AttributeRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IdentityId != that.IdentityId {
+		return false
+	}
+	if this.KeyPrefix != that.KeyPrefix {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if len(this.AttributeHashes) != len(that.AttributeHashes) {
+		return false
+	}
+	for i, vx := range this.AttributeHashes {
+		vy := that.AttributeHashes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsComplete != that.IsComplete {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *AttributeRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AttributeRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *StatementFragment) EqualVT(that *StatementFragment) bool {
 	if this == that {
 		return true
@@ -906,6 +996,12 @@ func (this *Audit) EqualVT(that *Audit) bool {
 			}
 		}
 	}
+	if this.HasAttributes != that.HasAttributes {
+		return false
+	}
+	if this.IsForEgress != that.IsForEgress {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -932,6 +1028,12 @@ func (this *AuditedCircuit) EqualVT(that *AuditedCircuit) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.TokenIndex != that.TokenIndex {
+		return false
+	}
+	if this.AttributeDigest != that.AttributeDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1259,6 +1361,20 @@ func (m *CircuitMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd0
+	}
+	if len(m.AttributeRecords) > 0 {
+		for iNdEx := len(m.AttributeRecords) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AttributeRecords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if len(m.AttributeStatement) > 0 {
 		i -= len(m.AttributeStatement)
@@ -1732,6 +1848,74 @@ func (m *AttributeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *AttributeRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *AttributeRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AttributeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsComplete {
+		i--
+		if m.IsComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.AttributeHashes) > 0 {
+		for iNdEx := len(m.AttributeHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttributeHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttributeHashes)*8))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.KeyPrefix != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyPrefix))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.IdentityId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdentityId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *StatementFragment) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1812,6 +1996,26 @@ func (m *Audit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsForEgress {
+		i--
+		if m.IsForEgress {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.HasAttributes {
+		i--
+		if m.HasAttributes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Circuits) > 0 {
 		for iNdEx := len(m.Circuits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Circuits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1856,6 +2060,17 @@ func (m *AuditedCircuit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AttributeDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttributeDigest))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.TokenIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenIndex))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
@@ -2294,6 +2509,12 @@ func (m *CircuitMessage) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.AttributeRecords) > 0 {
+		for _, e := range m.AttributeRecords {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.CloseOnSessionExpiryIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CloseOnSessionExpiryIndex))
 	}
@@ -2537,6 +2758,31 @@ func (m *AttributeRequest) SizeVT() (n int) {
 	return n
 }
 
+func (m *AttributeRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.IdentityId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdentityId))
+	}
+	if m.KeyPrefix != 0 {
+		n += 9
+	}
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if len(m.AttributeHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AttributeHashes)*8)) + len(m.AttributeHashes)*8
+	}
+	if m.IsComplete {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *StatementFragment) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2569,6 +2815,12 @@ func (m *Audit) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasAttributes {
+		n += 2
+	}
+	if m.IsForEgress {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2590,6 +2842,12 @@ func (m *AuditedCircuit) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.TokenIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenIndex))
+	}
+	if m.AttributeDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3143,6 +3401,40 @@ func (m *CircuitMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.AttributeStatement = append(m.AttributeStatement[:0], dAtA[iNdEx:postIndex]...)
 			if m.AttributeStatement == nil {
 				m.AttributeStatement = []byte{}
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeRecords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributeRecords = append(m.AttributeRecords, &AttributeRecord{})
+			if err := m.AttributeRecords[len(m.AttributeRecords)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 50:
@@ -4008,6 +4300,185 @@ func (m *AttributeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
+func (m *AttributeRecord) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *AttributeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: AttributeRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: AttributeRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdentityId", wireType)
+			}
+			m.IdentityId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdentityId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
+			}
+			m.KeyPrefix = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AttributeHashes = append(m.AttributeHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AttributeHashes) == 0 {
+					m.AttributeHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AttributeHashes = append(m.AttributeHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeHashes", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplete = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *StatementFragment) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
@@ -4210,6 +4681,46 @@ func (m *Audit) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAttributes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAttributes = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForEgress", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForEgress = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4336,6 +4847,35 @@ func (m *AuditedCircuit) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenIndex", wireType)
+			}
+			m.TokenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeDigest", wireType)
+			}
+			m.AttributeDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributeDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
