@@ -66,9 +66,13 @@ type Stats struct {
 }
 
 // Open returns a Client for the identity file that `holdfast enroll` wrote. It
-// connects on first use, and saves renewed certificates to the same file.
+// connects on first use, and saves renewed certificates to the same file, also after a change of the working directory.
 func Open(ctx context.Context, identityFile string, options ...Option) (*Client, error) {
 	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	identityFile, err := resolveIdentityPath(identityFile)
+	if err != nil {
 		return nil, err
 	}
 	credentials, err := pki.LoadCredentials(identityFile)

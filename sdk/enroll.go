@@ -12,6 +12,10 @@ import (
 // identity's if token is a reusable key, and is otherwise empty. It needs quorum. It replaces no file that
 // holds a key, and after any failure the same call can be repeated.
 func Enroll(ctx context.Context, token, identityFile, name string) error {
+	identityFile, err := resolveIdentityPath(identityFile)
+	if err != nil {
+		return err
+	}
 	enrollment := apiclient.Enrollment{Token: token, IdentityFile: identityFile, Name: name}
 	if identityFile == "" {
 		return fmt.Errorf("%w: identityFile is empty", ErrInvalidArgument)
@@ -22,6 +26,6 @@ func Enroll(ctx context.Context, token, identityFile, name string) error {
 	if err := atomicfile.CheckWritable(identityFile); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	_, err := apiclient.Enroll(ctx, enrollment, apiclient.Options{})
+	_, err = apiclient.Enroll(ctx, enrollment, apiclient.Options{})
 	return err
 }
