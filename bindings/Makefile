@@ -37,4 +37,4 @@ lint:
 	$(PYTHON) -m mypy --strict --cache-dir $(STAGE)/mypy $(PYTHON_SOURCES)
 	$(JAVAC) -d $(STAGE)/lint $(JAVA_SOURCES) $(JAVA_PROGRAMS)
 	checkstyle -c java/checkstyle.xml $(JAVA_SOURCES) $(JAVA_PROGRAMS)
-	$(CC) -std=c99 -Wall -Wextra -Wpedantic -Werror -fsyntax-only -I c ../examples/c/*.c
+	$(CC) -std=c99 -Wall -Wextra -Wpedantic -Werror -fsyntax-only -I c ../examples/c/*.c ../test/e2e/testdata/bindings/*.c

@@ -28,6 +28,7 @@ The first design for `accept` had a goroutine that accepted ahead, because the S
 ## The exit
 
 `sendall`, `close` and then the end of the script is how people send a label. With the Go SDK's rule that loses the queued data unless the program calls `Shutdown`. Both bindings therefore call it at the exit.
+[Who ends a stream in the bindings](end-of-a-stream-in-bindings.md) has since replaced those hooks.
 
 ## The HTTP proxy
 

@@ -6,6 +6,7 @@ import "github.com/wirrin-logistics/holdfast/internal/sdkhook"
 type (
 	clientHook = sdkhook.ClientOptions
 	listenHook = sdkhook.ListenOptions
+	queueHook  = sdkhook.Queue
 	streamHook = sdkhook.Stream
 	viewHook   = sdkhook.ViewSignature
 )

@@ -10,12 +10,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // Listener accepts the connections of one service. It implements net.Listener.
 type Listener struct {
+	queueHook
 	service  string
 	driver   *driver.Driver
 	listener *client.Listener
@@ -31,6 +33,7 @@ func (c *Client) Listen(ctx context.Context, service string, options ...ListenOp
 	settings := newListenOptions(service, options)
 	return c.listen(ctx, settings.ListenOptions, func(listener *Listener) incomingQueue {
 		listener.queue = endpoint.NewAcceptQueue(c.driver, settings.isManual)
+		listener.queueHook = sdkhook.NewQueue(listener.queue)
 		return listener.queue
 	})
 }

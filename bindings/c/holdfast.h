@@ -1,7 +1,10 @@
 /*
  * The C interface of the Holdfast SDK. Link with -lholdfast.
  *
- * Every function may be called from any thread, and none after fork(). Strings are UTF-8 and end with NUL.
+ * Every function may be called from any thread. Strings are UTF-8 and end with NUL.
+ * Each fails in a child of a process that had loaded the library: a daemon forks before dlopen(), or calls exec().
+ * The library's threads block the program's signals. A handler runs while a call waits, which then continues, so it must not
+ * leave the call by longjmp(). No function is async-signal-safe or a cancellation point. The library uses SIGURG itself.
  * A function that fails returns 0 in place of a handle, NULL in place of a string, or -1, and fills *error unless error is NULL.
  * A negative timeout_ms means no timeout. A call retries transient errors until its timeout.
  */
@@ -79,7 +82,10 @@ holdfast_handle holdfast_accept(holdfast_handle listener, int64_t timeout_ms, ho
 /* An unhealthy listener refuses new connections, and dials prefer any other. */
 int holdfast_set_healthy(holdfast_handle listener, int is_healthy, holdfast_error *error);
 
-/* Returns how many bytes it has read, or of one datagram. It returns 0 only if size is 0, for an empty datagram, or after every byte that the peer wrote. */
+/*
+ * Returns how many bytes it has read, or of one datagram.
+ * It returns 0 only if size is 0, for an empty datagram, after holdfast_close_read, or after every byte that the peer wrote.
+ */
 int64_t holdfast_read(holdfast_handle connection, void *buffer, size_t size, int64_t timeout_ms, holdfast_error *error);
 
 /* Returns how many bytes it has queued, at most 2 GiB. If it fails after queuing some it returns their count, and the next call says why. */
@@ -87,11 +93,23 @@ int64_t holdfast_write(holdfast_handle connection, const void *data, size_t size
 
 /*
  * Is holdfast_write for the first size of remaining_size bytes that belong together. From the first of those bytes until the last is
- * queued, closing the connection resets it, so that the peer cannot take a part for the whole stream.
+ * queued, closing the connection or its output resets it, so that the peer cannot take a part for the whole stream.
  */
 int64_t holdfast_write_part(holdfast_handle connection, const void *data, size_t size, size_t remaining_size, int64_t timeout_ms, holdfast_error *error);
 
-/* Makes the peer read the end of the stream after the queued data. */
+/* Waits until a connection's read or a listener's accept would not block. */
+int holdfast_wait_readable(holdfast_handle handle, int64_t timeout_ms, holdfast_error *error);
+
+/* Waits until a write of one byte would not block. It counts as a write in progress. */
+int holdfast_wait_writable(holdfast_handle connection, int64_t timeout_ms, holdfast_error *error);
+
+/* Returns how many bytes have arrived and are unread. */
+int64_t holdfast_get_readable_size(holdfast_handle connection, holdfast_error *error);
+
+/* Makes each read, also a blocked one, return 0 in place of waiting for data. The peer does not learn of it. */
+int holdfast_close_read(holdfast_handle connection, holdfast_error *error);
+
+/* Makes the peer read the end of the stream after the queued data. In the middle of a write it resets the connection, and fails. */
 int holdfast_close_write(holdfast_handle connection, holdfast_error *error);
 
 /* Discards the queued data, and resets the connection. The handle must still be closed. */
@@ -105,7 +123,7 @@ char *holdfast_get_peer_attributes(holdfast_handle connection, holdfast_error *e
 
 /*
  * Closes the client's listeners and connections, waits until the peers have all queued data, and closes the client.
- * It fails if some data was not delivered. Call it before the process exits, which otherwise discards that data.
+ * It fails if some data was not delivered. The timeout and the cancellation end only the wait.
  */
 int holdfast_shutdown(holdfast_handle client, int64_t timeout_ms, holdfast_handle cancellation, holdfast_error *error);
 
@@ -115,6 +133,21 @@ int holdfast_shutdown(holdfast_handle client, int64_t timeout_ms, holdfast_handl
  * A client resets its connections, and closes their handles.
  */
 void holdfast_close(holdfast_handle handle);
+
+/*
+ * Is holdfast_close for a connection that the program has not finished: the peer reads the queued data, for up to 30 s, and then a reset.
+ * For a client it abandons each connection, and closes each listener. Returns how many connections with written data it resets.
+ */
+int holdfast_abandon(holdfast_handle handle);
+
+/* Says whether the program has finished with a connection that it leaves open. An exit with status 0 then closes it. */
+int holdfast_set_closed_at_exit(holdfast_handle connection, int is_closed_at_exit, holdfast_error *error);
+
+/*
+ * Abandons the open connections, waits up to 30 s for the delivery of all queued data, closes the clients, and prints each loss to stderr.
+ * exit() does this after the program's atexit functions. Call it before _exit() or exec().
+ */
+void holdfast_prepare_exit(void);
 
 void holdfast_free(char *text);
 

@@ -1,6 +1,6 @@
 package main
 
-// #include "holdfast.h"
+// #include "call.h"
 import "C"
 
 import (
@@ -31,14 +31,27 @@ var errorFlags = map[error]C.uint32_t{
 	sdk.ErrOutcomeUnknown:    C.HOLDFAST_ERROR_OUTCOME_UNKNOWN,
 }
 
-// toStatus returns 0 for a nil err. Otherwise it fills failure, unless that is nil, and returns -1.
-func toStatus(err error, failure *C.holdfast_error) C.int {
-	if err == nil {
-		return 0
+// setResult gives call its result, or its error. The result of a failed call is -1.
+func setResult(call *C.call_state, result int64, err error) {
+	if call.result = C.int64_t(result); err != nil {
+		call.result = -1
+		if call.error != nil {
+			describeError(err, call.error)
+		}
 	}
-	if failure == nil {
-		return -1
-	}
+}
+
+// runInBackground lets the caller's thread wait for the result of operation in C, where it can handle signals.
+func runInBackground[Result ~int | ~uint64](call *C.call_state, operation func() (Result, error)) {
+	call.is_pending = 1
+	go func() {
+		result, err := operation()
+		setResult(call, int64(result), err)
+		C.sem_post(&call.completion)
+	}()
+}
+
+func describeError(err error, failure *C.holdfast_error) {
 	*failure = C.holdfast_error{}
 	for target, flag := range errorFlags {
 		if errors.Is(err, target) {
@@ -49,7 +62,6 @@ func toStatus(err error, failure *C.holdfast_error) C.int {
 		copyText(failure.code[:], code.Error())
 	}
 	copyText(failure.message[:], err.Error())
-	return -1
 }
 
 // copyText cuts text to fit, and leaves the last byte of target alone.
@@ -58,16 +70,12 @@ func copyText(target []C.char, text string) {
 	copy(bytes, strings.ToValidUTF8(text[:min(len(text), len(bytes))], ""))
 }
 
-func toHandle(handle capi.Handle, err error, failure *C.holdfast_error) C.holdfast_handle {
-	toStatus(err, failure)
-	return C.holdfast_handle(handle)
-}
-
-func toText(text string, err error, failure *C.holdfast_error) *C.char {
-	if toStatus(err, failure) != 0 {
-		return nil
+// setText returns err, and otherwise gives call a copy of text.
+func setText(call *C.call_state, text string, err error) error {
+	if err == nil {
+		call.text = C.CString(text)
 	}
-	return C.CString(text)
+	return err
 }
 
 func joinLines(lines []string) string { return strings.Join(append(lines, ""), "\n") }
@@ -85,16 +93,13 @@ func viewBytes(pointer unsafe.Pointer, size uintptr) ([]byte, error) {
 }
 
 // transfer calls a read or a write with the caller's memory.
-func transfer(operation func(capi.Handle, []byte, capi.Timeout) (int, error),
-	connection C.holdfast_handle, pointer unsafe.Pointer, size C.size_t, timeoutMs C.int64_t, failure *C.holdfast_error,
-) C.int64_t {
-	count := 0
+func transfer(call *C.call_state, pointer unsafe.Pointer, size C.size_t, operation func([]byte) (int, capi.Continuation, error)) {
 	buffer, err := viewBytes(pointer, uintptr(size))
-	if err == nil {
-		count, err = operation(capi.Handle(connection), buffer, capi.Timeout(timeoutMs))
+	if err != nil {
+		setResult(call, 0, err)
+	} else if count, continuation, err := operation(buffer); continuation != nil {
+		runInBackground(call, continuation)
+	} else {
+		setResult(call, int64(count), err)
 	}
-	if toStatus(err, failure) != 0 {
-		return -1
-	}
-	return C.int64_t(count)
 }

@@ -2,8 +2,8 @@ package capi
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -26,6 +26,14 @@ type DialRequest struct {
 	EarlyData                  []byte
 }
 
+type client struct {
+	*sdk.Client
+	// drainingCount counts the abandoned connections that still deliver their queued data.
+	drainingCount atomic.Int64
+	// lossCount counts the connections whose reset has discarded data of a complete write. The SDK takes such an Abort for the application's.
+	lossCount atomic.Int64
+}
+
 // Enroll is sdk.Enroll.
 func (t *Table) Enroll(token, identityFile, name string, limit Limit) error {
 	return t.runWithLimit(limit, func(ctx context.Context) error { return sdk.Enroll(ctx, token, identityFile, name) })
@@ -33,15 +41,15 @@ func (t *Table) Enroll(token, identityFile, name string, limit Limit) error {
 
 // Open returns a client. With no routers it uses all that are permitted.
 func (t *Table) Open(identityFile string, routers []string) (Handle, error) {
-	client, err := sdk.Open(context.Background(), identityFile, sdk.WithRouters(routers...))
+	opened, err := sdk.Open(context.Background(), identityFile, sdk.WithRouters(routers...))
 	if err != nil {
 		return 0, err
 	}
-	return t.add(client, 0)
+	return t.add(&client{Client: opened}, 0)
 }
 
-func (t *Table) callClient(handle Handle, limit Limit, call func(context.Context, *sdk.Client) error) error {
-	client, err := findObject[*sdk.Client](t, handle, "client")
+func (t *Table) callClient(handle Handle, limit Limit, call func(context.Context, *client) error) error {
+	client, err := findObject[*client](t, handle, "client")
 	if err != nil {
 		return err
 	}
@@ -50,7 +58,7 @@ func (t *Table) callClient(handle Handle, limit Limit, call func(context.Context
 
 // ListServices returns the sorted names of what the client may dial.
 func (t *Table) ListServices(handle Handle, limit Limit) (names []string, err error) {
-	err = t.callClient(handle, limit, func(ctx context.Context, client *sdk.Client) error {
+	err = t.callClient(handle, limit, func(ctx context.Context, client *client) error {
 		view, err := client.Services(ctx)
 		for _, service := range view.Services {
 			names = append(names, service.Name)
@@ -62,12 +70,12 @@ func (t *Table) ListServices(handle Handle, limit Limit) (names []string, err er
 
 // Dial returns a connection.
 func (t *Table) Dial(handle Handle, request DialRequest, limit Limit) (added Handle, err error) {
-	err = t.callClient(handle, limit, func(ctx context.Context, client *sdk.Client) error {
-		conn, err := request.dial(ctx, client)
+	err = t.callClient(handle, limit, func(ctx context.Context, client *client) error {
+		conn, err := request.dial(ctx, client.Client)
 		if err != nil {
 			return err
 		}
-		if added, err = t.addConnection(conn, handle); err != nil && len(request.EarlyData) > 0 {
+		if added, err = t.addConnection(conn, handle, client, len(request.EarlyData)); err != nil && len(request.EarlyData) > 0 {
 			return fmt.Errorf("%w: %w", err, sdk.ErrOutcomeUnknown)
 		}
 		return err
@@ -100,16 +108,4 @@ func (r DialRequest) dial(ctx context.Context, client *sdk.Client) (*sdk.Conn, e
 		return client.DialIdempotent(ctx, r.Service, r.EarlyData)
 	}
 	return client.DialEarly(ctx, r.Service, r.EarlyData)
-}
-
-// Shutdown closes the client's listeners and connections, and then is sdk.Client.Shutdown.
-func (t *Table) Shutdown(handle Handle, limit Limit) error {
-	return t.callClient(handle, limit, func(ctx context.Context, client *sdk.Client) error {
-		_, children := t.remove(handle)
-		var writeError error
-		if errors.Is(closeAll(children), errIncompleteWrite) {
-			writeError = errIncompleteWrite
-		}
-		return errors.Join(client.Shutdown(ctx), writeError)
-	})
 }

@@ -1,37 +1,32 @@
 package capi
 
 import (
-	"errors"
-	"fmt"
-	"io"
+	"sync"
+	"sync/atomic"
 
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 type connection struct {
-	*sdk.Conn
-	readLock, writeLock deadlineLock
-	// isIncomplete is set while only some of the bytes that belong together are queued. writeLock guards it.
-	isIncomplete bool
+	*endpoint.Conn
+	owner         *client
+	input, output *direction
+	// queuedSize counts the bytes written. missingSize counts those that the last write lacks to be complete. The lock of output guards both.
+	queuedSize, missingSize uint64
+	// completeSize is queuedSize after the last complete write.
+	completeSize atomic.Uint64
+	// endMutex keeps one end of the output from taking another for a write.
+	endMutex sync.Mutex
+	// isOutputEnded is set by CloseWrite and Abort.
+	isInputClosed, isOutputEnded, isClosedAtExit atomic.Bool
 }
 
-var errIncompleteWrite = fmt.Errorf("%w: a connection was closed in the middle of a write", sdk.ErrReset)
-
-// Close resets a connection in the middle of a write, because the peer would take a part of that write for the whole stream.
-func (c *connection) Close() error {
-	select {
-	case c.writeLock <- struct{}{}:
-		defer func() { <-c.writeLock }()
-		if !c.isIncomplete {
-			return c.Conn.Close()
-		}
-	default:
-	}
-	return errors.Join(errIncompleteWrite, c.Abort(), c.Conn.Close())
-}
-
-func (t *Table) addConnection(conn *sdk.Conn, client Handle) (Handle, error) {
-	handle, err := t.add(&connection{Conn: conn, readLock: newDeadlineLock(), writeLock: newDeadlineLock()}, client)
+func (t *Table) addConnection(conn *sdk.Conn, ownerHandle Handle, owner *client, earlySize int) (Handle, error) {
+	added := &connection{Conn: sdkhook.GetEndpointConn(conn), owner: owner, input: newDirection(conn.SetReadDeadline), output: newDirection(conn.SetWriteDeadline)}
+	added.recordWrite(earlySize, 0)
+	handle, err := t.add(added, ownerHandle)
 	if err != nil {
 		_ = conn.Abort()
 	}
@@ -46,45 +41,14 @@ func (t *Table) callConnection(handle Handle, call func(*connection) error) erro
 	return call(found)
 }
 
-// Read returns 0 and no error at the end of the stream.
-func (t *Table) Read(handle Handle, buffer []byte, timeout Timeout) (count int, err error) {
+// GetReadableSize returns how many bytes Read returns without blocking.
+func (t *Table) GetReadableSize(handle Handle) (size int, err error) {
 	err = t.callConnection(handle, func(c *connection) error {
-		return c.readLock.run(timeout, c.SetReadDeadline, func() (err error) {
-			count, err = c.Read(buffer)
-			return err
-		})
+		size = c.GetStatus().ReadableSize
+		return nil
 	})
-	// A reset may wrap the EOF of a router's connection, and is no end of the stream.
-	if count > 0 || errors.Is(err, io.EOF) && !errors.Is(err, sdk.ErrReset) {
-		return count, nil
-	}
-	return 0, err
+	return size, err
 }
-
-// Write returns no error if it has queued any data. A failure other than the timeout recurs at the next call.
-// remainingSize counts the bytes that belong together from the start of data, or is 0.
-func (t *Table) Write(handle Handle, data []byte, remainingSize uint64, timeout Timeout) (count int, err error) {
-	err = t.callConnection(handle, func(c *connection) error {
-		return c.writeLock.run(timeout, c.SetWriteDeadline, func() (err error) {
-			if count, err = c.Write(data); count > 0 {
-				c.isIncomplete = uint64(count) < remainingSize
-			}
-			return err
-		})
-	})
-	if count > 0 {
-		return count, nil
-	}
-	return 0, err
-}
-
-// CloseWrite is sdk.Conn.CloseWrite.
-func (t *Table) CloseWrite(handle Handle) error {
-	return t.callConnection(handle, (*connection).CloseWrite)
-}
-
-// Abort is sdk.Conn.Abort.
-func (t *Table) Abort(handle Handle) error { return t.callConnection(handle, (*connection).Abort) }
 
 // GetPeerName is sdk.Conn.PeerName.
 func (t *Table) GetPeerName(handle Handle) (name string, err error) {

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"math"
 	"net"
-	"os"
 	"time"
 )
 
 // Timeout is in milliseconds. A negative one never passes.
 type Timeout int64
 
-// computeDeadline returns the zero value for no deadline. A Timeout of 0 lasts 1 ms, so that a call takes what is ready.
+// computeDeadline returns the zero value for no deadline. A Timeout of 0 lasts 1 ms, so that a blocking call takes what is ready.
 func (t Timeout) computeDeadline() time.Time {
 	if t < 0 || t > Timeout(math.MaxInt64/time.Millisecond) {
 		return time.Time{}
@@ -51,41 +50,33 @@ func (t *Table) NewCancellation() Handle {
 	return handle
 }
 
-func (t *Table) runWithLimit(limit Limit, call func(context.Context) error) error {
+// newLimitContext returns a context that has ended already if the cancellation is closed.
+func (t *Table) newLimitContext(limit Limit) (context.Context, context.CancelFunc, error) {
 	parent := context.Background()
+	var err error
 	if limit.Cancellation != 0 {
-		found, err := findObject[*cancellation](t, limit.Cancellation, "cancellation")
-		if errors.Is(err, net.ErrClosed) {
-			return context.Canceled
-		} else if err != nil {
-			return err
+		var found *cancellation
+		if found, err = findObject[*cancellation](t, limit.Cancellation, "cancellation"); err == nil {
+			parent = found.context
+		} else if !errors.Is(err, net.ErrClosed) {
+			return nil, nil, err
 		}
-		parent = found.context
 	}
 	ctx, cancel := limit.Timeout.limitContext(parent)
-	defer cancel()
-	return call(ctx)
+	if err != nil {
+		cancel()
+	}
+	return ctx, cancel, nil
 }
 
-// deadlineLock lets the calls that share one deadline of the SDK run one at a time, each with its own Timeout.
-type deadlineLock chan struct{}
-
-func newDeadlineLock() deadlineLock { return make(deadlineLock, 1) }
-
-func (l deadlineLock) run(timeout Timeout, setDeadline func(time.Time) error, call func() error) error {
-	deadline := timeout.computeDeadline()
-	var expired <-chan time.Time
-	if !deadline.IsZero() {
-		expired = time.After(time.Until(deadline))
-	}
-	select {
-	case l <- struct{}{}:
-	case <-expired:
-		return os.ErrDeadlineExceeded
-	}
-	defer func() { <-l }()
-	if err := setDeadline(deadline); err != nil {
+func (t *Table) runWithLimit(limit Limit, call func(context.Context) error) error {
+	ctx, cancel, err := t.newLimitContext(limit)
+	if err != nil {
 		return err
 	}
-	return call()
+	defer cancel()
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return context.Canceled
+	}
+	return call(ctx)
 }

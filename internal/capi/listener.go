@@ -2,22 +2,28 @@ package capi
 
 import (
 	"context"
+	"net"
+	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 type listener struct {
 	*sdk.Listener
-	client     Handle
-	acceptLock deadlineLock
+	ownerHandle Handle
+	owner       *client
+	input       *direction
+	queue       *endpoint.AcceptQueue
 }
 
 // Listen returns a listener for byte streams.
 func (t *Table) Listen(handle Handle, service string, limit Limit) (added Handle, err error) {
-	err = t.callClient(handle, limit, func(ctx context.Context, client *sdk.Client) error {
+	err = t.callClient(handle, limit, func(ctx context.Context, client *client) error {
 		bound, err := client.Listen(ctx, service)
 		if err == nil {
-			added, err = t.add(&listener{bound, handle, newDeadlineLock()}, handle)
+			added, err = t.add(&listener{bound, handle, client, newDirection(bound.SetDeadline), sdkhook.GetAcceptQueue(bound)}, handle)
 		}
 		return err
 	})
@@ -25,19 +31,22 @@ func (t *Table) Listen(handle Handle, service string, limit Limit) (added Handle
 }
 
 // Accept returns a connection, which belongs to the listener's client and outlives the listener.
-func (t *Table) Accept(handle Handle, timeout Timeout) (added Handle, err error) {
+func (t *Table) Accept(handle Handle, timeout Timeout) (Handle, error) {
 	found, err := findObject[*listener](t, handle, "listener")
 	if err != nil {
 		return 0, err
 	}
-	err = found.acceptLock.run(timeout, found.SetDeadline, func() error {
-		conn, err := found.Accept()
-		if err == nil {
-			added, err = t.addConnection(conn.(*sdk.Conn), found.client)
-		}
-		return err
+	var conn net.Conn
+	err = found.input.run(timeout, func(deadline time.Time) error {
+		return found.input.block(deadline, func() (err error) {
+			conn, err = found.Accept()
+			return err
+		})
 	})
-	return added, err
+	if err != nil {
+		return 0, err
+	}
+	return t.addConnection(conn.(*sdk.Conn), found.ownerHandle, found.owner, 0)
 }
 
 // SetHealthy is sdk.Listener.SetHealthy.

@@ -1,6 +1,8 @@
 // Package capi presents the SDK as integer handles and calls with timeouts, which is what another language can hold and pass.
 //
 // A handle is never reused, so a call that races with Close fails with net.ErrClosed and never reaches another object.
+// Each process starts at a random handle, so one from another process is refused.
+// Only Close, CloseWrite and Shutdown give a peer the end of a stream, and never in the middle of a write. Every other end is a reset.
 // Every listener and connection belongs to a client, whose end releases them. bindings/c/holdfast.h documents each call.
 package capi
 
@@ -8,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -20,9 +24,12 @@ type Handle uint64
 // Table holds the open objects. The zero value is empty, and it is safe for concurrent use.
 type Table struct {
 	// mutex is a leaf.
-	mutex      sync.Mutex
-	entries    map[Handle]*entry
-	lastHandle Handle
+	mutex   sync.Mutex
+	entries map[Handle]*entry
+	// The handles so far are greater than baseHandle, and at most lastHandle.
+	baseHandle, lastHandle Handle
+	// shutdownCount counts the clients that have lost their handle, and still deliver data.
+	shutdownCount atomic.Int64
 }
 
 type entry struct {
@@ -36,6 +43,10 @@ type entry struct {
 func (t *Table) add(object io.Closer, parent Handle) (Handle, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.entries == nil {
+		t.entries, t.baseHandle = map[Handle]*entry{}, rand.N[Handle](1<<52)
+		t.lastHandle = t.baseHandle
+	}
 	t.lastHandle++
 	if parent != 0 {
 		owner := t.entries[parent]
@@ -46,9 +57,6 @@ func (t *Table) add(object io.Closer, parent Handle) (Handle, error) {
 			owner.children = map[Handle]struct{}{}
 		}
 		owner.children[t.lastHandle] = struct{}{}
-	}
-	if t.entries == nil {
-		t.entries = map[Handle]*entry{}
 	}
 	t.entries[t.lastHandle] = &entry{object: object, parent: parent}
 	return t.lastHandle, nil
@@ -73,12 +81,24 @@ func (t *Table) remove(handle Handle) (object io.Closer, children []io.Closer) {
 	return removed.object, children
 }
 
+// listHandles returns the handles of the entries that isMatch accepts.
+func (t *Table) listHandles(isMatch func(*entry) bool) (handles []Handle) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for handle, candidate := range t.entries {
+		if isMatch(candidate) {
+			handles = append(handles, handle)
+		}
+	}
+	return handles
+}
+
 // findObject names kind in its errors.
 func findObject[Object io.Closer](t *Table, handle Handle, kind string) (object Object, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	found := t.entries[handle]
-	if found == nil && handle != 0 && handle <= t.lastHandle {
+	if found == nil && handle > t.baseHandle && handle <= t.lastHandle {
 		return object, fmt.Errorf("%s handle=%d: %w", kind, handle, net.ErrClosed)
 	}
 	if found != nil {

@@ -54,6 +54,13 @@ func installJava(t *testing.T) []string {
 	return []string{"java", "-Djna.tmpdir=" + directory, "-cp", filepath.Join(directory, "holdfast.jar") + ":" + jnaJar}
 }
 
+// compileC returns an executable that links the library.
+func compileC(t *testing.T, source string) string {
+	library, executable := filepath.Dir(binaryPath), filepath.Join(t.TempDir(), "program")
+	requireCommand(t, "cc", "-I", library, source, "-L", library, "-Wl,-rpath,"+library, "-lholdfast", "-o", executable)
+	return executable
+}
+
 // newProgram runs outside the checkout, with no HOLDFAST_LIBRARY and no proxy.
 func newProgram(t *testing.T, arguments ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(t.Context(), programTimeout)
@@ -98,8 +105,7 @@ func (p *lineProgram) requireEcho(line string) {
 
 func TestBindingExamplesSurviveLossOfThreeControllers(t *testing.T) {
 	requirePackages(t)
-	library, executable := filepath.Dir(binaryPath), filepath.Join(t.TempDir(), "echo")
-	requireCommand(t, "cc", "-I", library, "../../examples/c/echo.c", "-L", library, "-Wl,-rpath,"+library, "-lholdfast", "-o", executable)
+	executable := compileC(t, "../../examples/c/echo.c")
 	python := append(installPython(t), resolveSource(t, "../../examples/python/echo.py"))
 	java := append(installJava(t), resolveSource(t, "../../examples/java/Echo.java"))
 	c := startDevCluster(t)

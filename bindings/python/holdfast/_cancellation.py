@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
+import itertools
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future
 from typing import Callable
 
 from . import _library
-from ._errors import Closed, Timeout
+from ._errors import TIMEOUT_FLAG, Timeout
 
 # The longest time for which the main thread blocks in a read, a write or an accept.
 _SIGNAL_INTERVAL_MS = 200
@@ -41,7 +43,7 @@ class Cancellation:
                 self._handles.remove(handle)
 
 
-def _is_main_thread() -> bool:
+def is_main_thread() -> bool:
     return threading.current_thread() is threading.main_thread()
 
 
@@ -71,7 +73,7 @@ def call_once(
 
     try:
         # From Python 3.12 on, an atexit function can start no thread.
-        if _is_main_thread() and not _is_exiting():
+        if is_main_thread() and not _is_exiting():
             threading.Thread(target=complete_future, daemon=True).start()
         else:
             complete_future()
@@ -89,18 +91,41 @@ class Deadline:
     def __init__(self, timeout: float | None) -> None:
         self._end = None if timeout is None else time.monotonic() + timeout
 
-    def call(self, name: str, *arguments: object) -> int:
+    def _compute_timeout_ms(self) -> int:
+        timeout_ms = _library.to_milliseconds(None if self._end is None else max(0, self._end - time.monotonic()))
+        return _SIGNAL_INTERVAL_MS if is_main_thread() and not 0 <= timeout_ms <= _SIGNAL_INTERVAL_MS else timeout_ms
+
+    def _has_passed(self) -> bool:
+        return self._end is not None and time.monotonic() >= self._end
+
+    def _wait(self, name: str, handle: int) -> None:
         while True:
-            remaining = None if self._end is None else max(0, self._end - time.monotonic())
-            timeout_ms = _library.to_milliseconds(remaining)
-            is_last_call = not _is_main_thread() or 0 <= timeout_ms <= _SIGNAL_INTERVAL_MS
             try:
-                return _library.call(name, *arguments, timeout_ms if is_last_call else _SIGNAL_INTERVAL_MS)
+                _library.call(name, handle, self._compute_timeout_ms())
+                return
             except Timeout:
-                if is_last_call:
+                if self._has_passed():
                     raise
-            except Closed:
-                # The exit closes every connection. A daemon thread then ends silently, as one that is blocked on a socket does.
-                if _is_exiting() and not _is_main_thread():
-                    raise SystemExit from None
-                raise
+
+    def transfer(self, name: str, handle: int, *arguments: object) -> Iterator[int]:
+        """Yields the result of a read, a write or an accept once, or raises an exception and has transferred nothing.
+
+        The interpreter runs a signal handler after a call, at the start of a function and at a jump. Its exception would lose the result
+        there. So nothing of that kind follows the library's function: an iterator calls it, and a `for` statement takes the result.
+        The body of that statement must store or return the result without a call.
+        """
+        function, failure, is_main = _library.get_function(name), _library.Failure(), is_main_thread()
+        # The main thread waits without transferring, so that a signal during the wait raises its exception from this call.
+        is_input_polled = is_main and name != "write_part"
+        least_result = 1 if name == "accept" else 0
+        while True:
+            if is_main and name == "write_part":
+                self._wait("wait_writable", handle)
+            timeout_ms = 0 if is_input_polled else self._compute_timeout_ms()
+            for result in itertools.starmap(function, [(handle, *arguments, timeout_ms, failure)]):
+                if result >= least_result:
+                    yield result
+            if not failure.flags & TIMEOUT_FLAG or self._has_passed():
+                raise failure.create_error()
+            if is_input_polled:
+                self._wait("wait_readable", handle)

@@ -9,7 +9,7 @@ from types import TracebackType
 
 from . import _library
 from ._cancellation import Cancellation, call_once
-from ._connection import Buffer, Connection, Listener
+from ._connection import Buffer, Connection, Listener, abandon_handle, prepare_connections_for_close
 from ._library import encode_text
 
 _DEFAULT_TIMEOUT = 30.0
@@ -47,12 +47,13 @@ def _discard_connection(handle: int) -> None:
     Connection(handle, None).abort()
 
 
-class Client:
+class Client(_library.HandleOwner):
     """One identity's attachment to the network. Its calls retry transient errors until their timeout."""
 
     def __init__(self, handle: int) -> None:
         self._handle = handle
         self._finalizer = weakref.finalize(self, _finalize_client, handle)
+        self._finalizer.atexit = False
 
     def dial(
         self,
@@ -75,7 +76,10 @@ class Client:
         mode = _DATAGRAM if datagram else _IDEMPOTENT if idempotent else _STREAM
         data = memoryview(early_data).tobytes()
         arguments = self._handle, encode_text(service), encode_text(host), encode_text(destination), mode, data, len(data)
-        return Connection(call_once("dial", *arguments, timeout=timeout, cancellation=cancellation, discard=_discard_connection), self)
+        connection = Connection(call_once("dial", *arguments, timeout=timeout, cancellation=cancellation, discard=_discard_connection), self)
+        if data:
+            connection._record_writer()
+        return connection
 
     def listen(self, service: str, *, timeout: float | None = _DEFAULT_TIMEOUT, cancellation: Cancellation | None = None) -> Listener:
         """Hosts service. It needs no quorum, and the listener rebinds by itself."""
@@ -90,11 +94,12 @@ class Client:
     def close(self, timeout: float | None = _DEFAULT_TIMEOUT) -> None:
         """Closes the listeners and connections, and raises Error unless their queued data is delivered within timeout.
 
-        The interpreter does this at its exit, and once the client and its connections are unreachable.
+        The interpreter also delivers that data at its exit, and once the client and its connections are unreachable.
         """
         _library.to_milliseconds(timeout)
         if self._finalizer.detach() and not _library.is_forked():
             try:
+                prepare_connections_for_close(self)
                 call_once("shutdown", self._handle, timeout=timeout, cancellation=None)
             finally:
                 _library.close_handle(self._handle)
@@ -103,4 +108,7 @@ class Client:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        """After an exception, the peers of the open connections read a reset in place of the end of the stream."""
+        if error is not None:
+            abandon_handle(self._handle, is_reported=isinstance(error, SystemExit))
         self.close()

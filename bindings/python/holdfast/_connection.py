@@ -2,15 +2,22 @@
 
 from __future__ import annotations
 
+import atexit
+import contextlib
 import ctypes
-import io
 import socket
+import threading
+import warnings
 import weakref
+from collections.abc import Iterator
 from types import TracebackType
 from typing import IO, Any, TypeVar, Union
 
 from . import _library
-from ._cancellation import Deadline
+from ._cancellation import Deadline, is_main_thread
+from ._errors import Closed
+from ._exit import MainProgram
+from ._files import open_file
 
 Buffer = Union[bytes, bytearray, memoryview]
 _Self = TypeVar("_Self", bound="_Socket")
@@ -19,13 +26,21 @@ _Self = TypeVar("_Self", bound="_Socket")
 _CHUNK_SIZE = 1 << 18
 
 
-class _Socket:
+def abandon_handle(handle: int, is_reported: bool) -> None:
+    """Delivers the queued data of a connection that the program has not finished, or of each of a client's, and then resets it."""
+    if _library.abandon_handle(handle) > 0 and is_reported:
+        warnings.warn("a holdfast.Connection was not closed, so its peer reads a reset after the data", RuntimeWarning)
+
+
+class _Socket(_library.HandleOwner):
     def __init__(self, handle: int, client: object) -> None:
         self._handle = handle
         self._client = client
         self._timeout = socket.getdefaulttimeout()
-        # The finalizer keeps the client open until it has run.
-        self._finalizer = weakref.finalize(self, lambda _: _library.close_handle(handle), client)
+        # The finalizer keeps the client open until it has run. Listener.accept replaces the list's element.
+        self._finalized_handles = handles = [handle]
+        self._finalizer = weakref.finalize(self, lambda _: abandon_handle(handles[0], is_reported=True), client)
+        self._finalizer.atexit = False
 
     def settimeout(self, timeout: float | None) -> None:
         """Limits each later blocking call. The object stays usable after a Timeout."""
@@ -37,7 +52,8 @@ class _Socket:
 
     def close(self) -> None:
         """Ends the calls of other threads. A connection's queued data is still delivered."""
-        self._finalizer()
+        _library.close_handle(self._handle)
+        self._finalizer.detach()
 
     def __enter__(self: _Self) -> _Self:
         return self
@@ -52,38 +68,95 @@ class Connection(_Socket):
     def __init__(self, handle: int, client: object) -> None:
         super().__init__(handle, client)
         self._open_files: set[int] = set()
-        self._is_closing = False
+        self._output_files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
+        self._is_closing = self._is_unfinished = False
+        # This is the thread that has written, until _has_several_writers.
+        self._writer: threading.Thread | None = None
+        self._has_several_writers = False
 
     def recv(self, size: int) -> bytes:
-        """Returns b"" only after every byte that the peer wrote. Any other end raises ConnectionReset."""
-        buffer = bytearray(min(size, _CHUNK_SIZE))
-        return bytes(memoryview(buffer)[: self.recv_into(buffer)])
+        """Returns b"" only after every byte that the peer wrote, or after SHUT_RD. Any other end raises ConnectionReset."""
+        if size < 0:
+            raise ValueError(f"size={size}, expected at least 0")
+        # A pointer's slice is a bytes object, and makes no ctypes type for each size.
+        buffer = bytearray(min(size, _CHUNK_SIZE) or 1)
+        pointer: Any = ctypes.pointer(ctypes.c_char.from_buffer(buffer))
+        for count in Deadline(self._timeout).transfer("read", self._handle, pointer, min(size, _CHUNK_SIZE)):
+            return pointer[:count]  # type: ignore[no-any-return]
+        raise AssertionError
 
     def recv_into(self, buffer: bytearray | memoryview, size: int = 0) -> int:
         view = memoryview(buffer).cast("B")
         if not 0 <= size <= len(view):
             raise ValueError(f"size={size}, expected 0 to the buffer's {len(view)}")
+        for count in self._read_into(view[: size or len(view)]):
+            return count
+        raise AssertionError
+
+    def _read_into(self, view: memoryview) -> Iterator[int]:
         pointer = ctypes.byref(ctypes.c_char.from_buffer(view)) if view else None
-        return Deadline(self._timeout).call("read", self._handle, pointer, size or len(view))
+        return Deadline(self._timeout).transfer("read", self._handle, pointer, len(view))
 
     def send(self, data: Buffer) -> int:
-        return self._send_chunk(memoryview(data).cast("B"), 0, Deadline(self._timeout))
+        for count in self._write(memoryview(data).cast("B"), 0, Deadline(self._timeout)):
+            return count
+        raise AssertionError
 
     def sendall(self, data: Buffer) -> None:
-        """If it ends after queuing a part of data, closing the connection resets it."""
+        """If it ends after queuing a part of data, closing the connection or its output resets it."""
         view, deadline = memoryview(data).cast("B"), Deadline(self._timeout)
-        offset = self._send_chunk(view, len(view), deadline)
+        offset = next(self._write(view, len(view), deadline))
         while offset < len(view):
-            offset += self._send_chunk(view[offset:], len(view) - offset, deadline)
+            offset += next(self._write(view[offset:], len(view) - offset, deadline))
 
-    def _send_chunk(self, view: memoryview, remaining_size: int, deadline: Deadline) -> int:
+    def _write(self, view: memoryview, remaining_size: int, deadline: Deadline) -> Iterator[int]:
+        self._record_writer()
         chunk = view[:_CHUNK_SIZE].tobytes()
-        return deadline.call("write_part", self._handle, chunk, len(chunk), remaining_size)
+        return deadline.transfer("write_part", self._handle, chunk, len(chunk), remaining_size)
+
+    def _record_writer(self) -> bool:
+        """Returns whether the exit has begun, from when on a file must not hold data back."""
+        thread = threading.current_thread()
+        if self._writer is None:
+            self._writer = thread
+            _WRITTEN_CONNECTIONS[self._handle] = self
+        elif self._writer is not thread:
+            self._has_several_writers = True
+        if _is_exiting:
+            self._update_exit_action()
+        return _is_exiting
+
+    def _is_only_writer(self, thread: threading.Thread) -> bool:
+        return self._writer is thread and not self._has_several_writers
+
+    def _flush_files(self) -> None:
+        """Leaves the connection unfinished if a file may still hold data."""
+        files = [file for file in list(self._output_files) if not file.closed]
+        # The flush would wait for another thread that is blocked in the file.
+        if files and not self._is_only_writer(threading.current_thread()):
+            self._is_unfinished = True
+            return
+        try:
+            for file in files:
+                file.flush()
+        except OSError as error:
+            self._is_unfinished = True
+            warnings.warn(f"cannot flush a file of a holdfast.Connection: {error}", RuntimeWarning)
+
+    def _update_exit_action(self) -> None:
+        """A program that has run to its end has finished what only its main thread wrote. Another thread may be in mid-stream."""
+        is_finished = _MAIN_PROGRAM.has_returned() and self._is_only_writer(threading.main_thread()) and not self._is_unfinished
+        with contextlib.suppress(Closed):
+            _library.call("set_closed_at_exit", self._handle, is_finished)
 
     def shutdown(self, how: int) -> None:
-        """Makes the peer read the end of the stream, unless how is SHUT_RD, which has no effect."""
+        """SHUT_WR makes the peer read the end of the stream. SHUT_RD makes recv return b"" in place of blocking."""
+        if how not in (socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR):
+            raise ValueError(f"how={how!r}, expected SHUT_RD, SHUT_WR or SHUT_RDWR")
+        if how != socket.SHUT_WR:
+            _library.call("close_read", self._handle)
         if how != socket.SHUT_RD:
-            _library.call("close_write", self._handle)
+            _library.call("abort" if self._is_unfinished else "close_write", self._handle)
 
     def abort(self) -> None:
         """Discards the queued data, and closes so that the peer reads a reset."""
@@ -95,7 +168,20 @@ class Connection(_Socket):
         """As with a socket, the connection stays open until the files of makefile are closed too."""
         self._is_closing = True
         if not self._open_files:
+            if self._is_unfinished:
+                abandon_handle(self._handle, is_reported=False)
             super().close()
+        elif not self._is_unfinished and all(file.closed for file in self._output_files) and not _library.is_forked():
+            with contextlib.suppress(Closed):
+                _library.call("set_closed_at_exit", self._handle, True)
+
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        """After an exception, the peer reads the queued data and then a reset, unless the output was shut down."""
+        if error is not None:
+            self._is_unfinished = True
+        if isinstance(error, SystemExit) and not self._open_files:
+            abandon_handle(self._handle, is_reported=True)
+        self.close()
 
     def getpeername(self) -> str:
         """Returns the verified identity name of an accepted connection's client, or the service's name."""
@@ -107,57 +193,65 @@ class Connection(_Socket):
 
     def makefile(self, mode: str = "r", buffering: int = -1, *, encoding: str = "utf-8", newline: str | None = None) -> IO[Any]:
         """Returns a file for reading or for writing. mode is "r", "w", "rb" or "wb"."""
-        if mode not in ("r", "w", "rb", "wb"):
-            raise ValueError(f'mode={mode!r}, expected "r", "w", "rb" or "wb"')
-        raw, size = _File(self, "w" in mode), buffering if buffering > 0 else io.DEFAULT_BUFFER_SIZE
-        if buffering == 0 and "b" in mode:
-            return raw  # type: ignore[return-value]
-        file: IO[Any] = io.BufferedWriter(raw, size) if "w" in mode else io.BufferedReader(raw, size)
-        if "b" not in mode:
-            file = io.TextIOWrapper(file, encoding, newline=newline)
-        if "w" in mode:
-            # At the exit, newer finalizers run first. The interpreter would flush file only after the connection's.
-            weakref.finalize(file, _flush_file, weakref.ref(file))
-        return file
+        return open_file(self, mode, buffering, encoding, newline)
 
 
-def _flush_file(reference: weakref.ref[IO[Any]]) -> None:
-    file = reference()
-    if file is not None and not file.closed and not _library.is_forked():
-        file.flush()
+_MAIN_PROGRAM = MainProgram()
+_WRITTEN_CONNECTIONS: weakref.WeakValueDictionary[int, Connection] = weakref.WeakValueDictionary()
+_is_exiting = False
 
 
-class _File(io.RawIOBase):
-    def __init__(self, connection: Connection, is_writable: bool) -> None:
-        self._connection, self._is_writable = connection, is_writable
-        connection._open_files.add(id(self))
+def _list_written_connections() -> list[Connection]:
+    """Returns those that are open in this process."""
+    connections = [reference() for reference in _WRITTEN_CONNECTIONS.valuerefs()]
+    return [connection for connection in connections if connection and connection._finalizer.alive and not _library.is_forked()]
 
-    def readable(self) -> bool:
-        return not self._is_writable
 
-    def writable(self) -> bool:
-        return self._is_writable
+def prepare_connections_for_close(client: object) -> None:
+    """Keeps the close of client from giving the end of the stream to a peer that lacks the data of a file."""
+    for connection in _list_written_connections():
+        if connection._client is client:
+            connection._flush_files()
+            if connection._is_unfinished:
+                abandon_handle(connection._handle, is_reported=True)
 
-    def readinto(self, buffer: Any) -> int:
-        return self._connection.recv_into(buffer)
 
-    def write(self, data: Any) -> int:
-        return self._connection.send(data)
-
-    def close(self) -> None:
-        super().close()
-        self._connection._open_files.discard(id(self))
-        if self._connection._is_closing:
-            self._connection.close()
+@atexit.register
+def _prepare_connections_for_exit() -> None:
+    """Closes nothing, because other atexit functions may still write. The library ends the connections after the interpreter's finalization."""
+    global _is_exiting
+    _is_exiting = True
+    for connection in _list_written_connections():
+        if connection._is_only_writer(threading.main_thread()):
+            connection._flush_files()
+            connection._update_exit_action()
 
 
 class Listener(_Socket):
     """Hosts one service. Closing it leaves the accepted connections open."""
 
+    # The connection of an accept that a signal's exception has ended. The next accept of the main thread returns it.
+    _unreturned: Connection | None = None
+
     def accept(self) -> tuple[Connection, str]:
         """Returns the next connection, and its client's verified identity name."""
-        connection = Connection(Deadline(self._timeout).call("accept", self._handle), self._client)
-        return connection, connection.getpeername()
+        is_main = is_main_thread()
+        connection = self._unreturned if is_main else None
+        if connection is None:
+            connection = Connection(0, self._client)
+            for handle in Deadline(self._timeout).transfer("accept", self._handle):
+                connection._handle = connection._finalized_handles[0] = handle
+                if is_main:
+                    self._unreturned = connection
+                break
+        result = connection, connection.getpeername()
+        if is_main:
+            self._unreturned = None
+        return result
+
+    def close(self) -> None:
+        super().close()
+        self._unreturned = None
 
     def set_healthy(self, is_healthy: bool) -> None:
         """An unhealthy listener refuses new connections, and dials prefer any other."""

@@ -40,9 +40,11 @@ class Refused(Error, ConnectionRefusedError):
     """No host of the service is online, or each one refuses."""
 
 
+TIMEOUT_FLAG = 1
+
 # The flags of holdfast.h, in order of precedence.
 _FLAG_TYPES: dict[int, tuple[type[Error], int]] = {
-    1: (Timeout, errno.ETIMEDOUT),
+    TIMEOUT_FLAG: (Timeout, errno.ETIMEDOUT),
     2: (Canceled, errno.ECANCELED),
     4: (Closed, errno.EBADF),
     16: (BrokenPipe, errno.EPIPE),

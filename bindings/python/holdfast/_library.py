@@ -8,17 +8,20 @@ import math
 import os
 from ctypes import c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void_p
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
-from ._errors import create_error
+from ._errors import Error, create_error
 
 
-class _Failure(ctypes.Structure):
+class Failure(ctypes.Structure):
     _fields_ = [("flags", ctypes.c_uint32), ("code", ctypes.c_char * 32), ("message", ctypes.c_char * 1024)]
+
+    def create_error(self) -> Error:
+        return create_error(self.flags, self.code.decode(), self.message.decode())
 
 
 _HANDLE = c_uint64
-_FAILURE = ctypes.POINTER(_Failure)
+_FAILURE = ctypes.POINTER(Failure)
 
 # Each function's result type, and then its parameter types.
 _SIGNATURES: dict[str, list[Any]] = {
@@ -32,12 +35,17 @@ _SIGNATURES: dict[str, list[Any]] = {
     "set_healthy": [c_int, _HANDLE, c_int, _FAILURE],
     "read": [c_int64, _HANDLE, c_void_p, c_size_t, c_int64, _FAILURE],
     "write_part": [c_int64, _HANDLE, c_void_p, c_size_t, c_size_t, c_int64, _FAILURE],
+    "wait_readable": [c_int, _HANDLE, c_int64, _FAILURE],
+    "wait_writable": [c_int, _HANDLE, c_int64, _FAILURE],
+    "close_read": [c_int, _HANDLE, _FAILURE],
     "close_write": [c_int, _HANDLE, _FAILURE],
     "abort": [c_int, _HANDLE, _FAILURE],
     "get_peer_name": [c_void_p, _HANDLE, _FAILURE],
     "get_peer_attributes": [c_void_p, _HANDLE, _FAILURE],
     "shutdown": [c_int, _HANDLE, c_int64, _HANDLE, _FAILURE],
     "close": [None, _HANDLE],
+    "abandon": [c_int, _HANDLE],
+    "set_closed_at_exit": [c_int, _HANDLE, c_int, _FAILURE],
     "free": [None, c_void_p],
 }
 
@@ -53,7 +61,25 @@ def _load_library() -> tuple[ctypes.CDLL, int]:
     for name, (result_type, *parameter_types) in _SIGNATURES.items():
         function = getattr(library, "holdfast_" + name)
         function.restype, function.argtypes = result_type, parameter_types
+    _register_exit_hooks(library)
     return library, os.getpid()
+
+
+def _register_exit_hooks(library: ctypes.CDLL) -> None:
+    """Covers the two exits that skip the library's own hook in C's exit."""
+    # After a KeyboardInterrupt the interpreter finalizes itself, and then dies of SIGINT.
+    ctypes.pythonapi.Py_AtExit(library.holdfast_prepare_exit)
+    # A forked child, such as a worker of multiprocessing, ends with os._exit, which has no hook. A PyDLL keeps the other threads stopped.
+    prepare_exit, exit_process = ctypes.PyDLL(library._name).holdfast_prepare_exit, os._exit
+
+    @functools.wraps(exit_process)
+    def deliver_and_exit(status: int) -> NoReturn:
+        try:
+            prepare_exit()
+        finally:
+            exit_process(status)
+
+    setattr(os, "_exit", deliver_and_exit)
 
 
 def is_forked() -> bool:
@@ -61,17 +87,22 @@ def is_forked() -> bool:
     return _load_library()[1] != os.getpid()
 
 
-def call(name: str, *arguments: object) -> int:
-    """Calls holdfast_NAME, and raises its error."""
+def get_function(name: str) -> Any:
+    """Returns holdfast_NAME."""
     if is_forked():
         raise RuntimeError("holdfast was used before this process forked: first use it after the fork, or spawn")
-    function = getattr(_load_library()[0], "holdfast_" + name)
+    return getattr(_load_library()[0], "holdfast_" + name)
+
+
+def call(name: str, *arguments: object) -> int:
+    """Calls holdfast_NAME, and raises its error."""
+    function = get_function(name)
     if _SIGNATURES[name][-1] is not _FAILURE:
         return int(function(*arguments) or 0)
-    failure = _Failure()
+    failure = Failure()
     result = function(*arguments, failure)
     if failure.message:
-        raise create_error(failure.flags, failure.code.decode(), failure.message.decode())
+        raise failure.create_error()
     return int(result)
 
 
@@ -79,6 +110,18 @@ def close_handle(handle: int) -> None:
     """Leaves the handle to the parent in a forked process."""
     if not is_forked():
         call("close", handle)
+
+
+def abandon_handle(handle: int) -> int:
+    """Returns how many connections with written data end with a reset."""
+    return 0 if is_forked() else call("abandon", handle)
+
+
+class HandleOwner:
+    """An object whose handle is valid in this process only."""
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"cannot pickle or copy a holdfast.{type(self).__name__}: open a client in each process")
 
 
 def take_text(pointer: int) -> str:

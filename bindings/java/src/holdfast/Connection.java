@@ -14,14 +14,19 @@ public final class Connection extends Socket {
     private final long handle;
     private final String peerName;
 
-    private Connection(long handle, String peerName) throws IOException {
-        super(new ConnectionImpl(handle));
+    private Connection(long handle, ConnectionImpl implementation, String peerName) throws IOException {
+        super(implementation);
         this.handle = handle;
         this.peerName = peerName;
     }
 
-    static Connection create(long handle) throws IOException {
-        Connection connection = new Connection(handle, NativeLibrary.takeText(check(error -> FUNCTIONS.holdfast_get_peer_name(handle, error))));
+    static Connection create(long handle, boolean hasEarlyData) throws IOException {
+        String peerName = NativeLibrary.takeText(check(error -> FUNCTIONS.holdfast_get_peer_name(handle, error)));
+        ConnectionImpl implementation = new ConnectionImpl(handle);
+        if (hasEarlyData) {
+            implementation.recordWriter();
+        }
+        Connection connection = new Connection(handle, implementation, peerName);
         // This only sets the state of Socket. The address has the peer's name and no IP address.
         connection.connect(new InetSocketAddress(InetAddress.getByAddress(connection.peerName, new byte[4]), 0));
         return connection;

@@ -16,6 +16,7 @@ import java.net.SocketImpl;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** What makes a connection's handle a Socket. Of the options, only the timeout and a linger of 0 have an effect. */
 final class ConnectionImpl extends SocketImpl {
@@ -26,6 +27,10 @@ final class ConnectionImpl extends SocketImpl {
     private final Map<Integer, Object> options = new ConcurrentHashMap<>(Map.of(
             SO_TIMEOUT, 0, SO_LINGER, false, TCP_NODELAY, true, SO_KEEPALIVE, true, SO_OOBINLINE, false,
             SO_REUSEADDR, false, SO_SNDBUF, CHUNK_SIZE, SO_RCVBUF, CHUNK_SIZE, IP_TOS, 0));
+    /** A monitor would hold the carrier of a virtual thread. It guards the two fields after it. */
+    private final ReentrantLock writeLock = new ReentrantLock();
+    private boolean hasMainWriter;
+    private boolean hasOtherWriter;
     private volatile boolean isInputShutDown;
 
     ConnectionImpl(long handle) {
@@ -51,6 +56,11 @@ final class ConnectionImpl extends SocketImpl {
                 Objects.checkFromIndexSize(offset, length, buffer.length);
                 return length == 0 ? 0 : readChunk(buffer, offset, Math.min(length, CHUNK_SIZE));
             }
+
+            @Override
+            public int available() throws IOException {
+                return ConnectionImpl.this.available();
+            }
         };
     }
 
@@ -60,7 +70,8 @@ final class ConnectionImpl extends SocketImpl {
         }
         long timeoutMs = NativeLibrary.toTimeoutMs((Integer) options.get(SO_TIMEOUT));
         try (Memory memory = new Memory(length)) {
-            int count = check(error -> FUNCTIONS.holdfast_read(handle, memory, new NativeLong(length), timeoutMs, error)).intValue();
+            int count = Blocking.transfer(handle, timeoutMs, FUNCTIONS::holdfast_wait_readable, (callTimeoutMs, error) ->
+                    FUNCTIONS.holdfast_read(handle, memory, new NativeLong(length), callTimeoutMs, error)).intValue();
             memory.read(0, buffer, offset, count);
             return count == 0 ? -1 : count;
         }
@@ -75,27 +86,48 @@ final class ConnectionImpl extends SocketImpl {
             }
 
             @Override
-            public synchronized void write(byte[] data, int offset, int length) throws IOException {
+            public void write(byte[] data, int offset, int length) throws IOException {
                 Objects.checkFromIndexSize(offset, length, data.length);
-                for (int count = 0; count < length;) {
-                    count += writeChunk(data, offset + count, length - count);
+                writeLock.lock();
+                try {
+                    recordWriter();
+                    for (int count = 0; count < length;) {
+                        count += writeChunk(data, offset + count, length - count);
+                    }
+                } finally {
+                    writeLock.unlock();
                 }
             }
         };
+    }
+
+    /** The caller holds writeLock, or is the only one to know this connection. */
+    void recordWriter() {
+        if (hasOtherWriter) {
+            return;
+        }
+        if (!Thread.currentThread().getName().equals("main")) {
+            hasOtherWriter = true;
+            ExitHook.removeConnection(handle);
+        } else if (!hasMainWriter) {
+            hasMainWriter = true;
+            ExitHook.addConnection(handle);
+        }
     }
 
     private int writeChunk(byte[] data, int offset, int remainingLength) throws IOException {
         int length = Math.min(remainingLength, CHUNK_SIZE);
         try (Memory memory = new Memory(length)) {
             memory.write(0, data, offset, length);
-            return check(error -> FUNCTIONS.holdfast_write_part(handle, memory, new NativeLong(length), new NativeLong(remainingLength),
-                    NativeLibrary.NO_TIMEOUT, error)).intValue();
+            return Blocking.transfer(handle, NativeLibrary.NO_TIMEOUT, FUNCTIONS::holdfast_wait_writable, (timeoutMs, error) ->
+                    FUNCTIONS.holdfast_write_part(handle, memory, new NativeLong(length), new NativeLong(remainingLength), timeoutMs, error)).intValue();
         }
     }
 
     @Override
-    protected void shutdownInput() {
+    protected void shutdownInput() throws IOException {
         isInputShutDown = true;
+        check(error -> FUNCTIONS.holdfast_close_read(handle, error));
     }
 
     @Override
@@ -109,11 +141,12 @@ final class ConnectionImpl extends SocketImpl {
             abort(handle);
         }
         FUNCTIONS.holdfast_close(handle);
+        ExitHook.removeConnection(handle);
     }
 
     @Override
-    protected int available() {
-        return 0;
+    protected int available() throws IOException {
+        return isInputShutDown ? 0 : check(error -> FUNCTIONS.holdfast_get_readable_size(handle, error)).intValue();
     }
 
     @Override

@@ -8,12 +8,10 @@ import static holdfast.NativeLibrary.toTimeoutMs;
 import com.sun.jna.NativeLong;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * One identity's attachment to a Holdfast network. It is safe for concurrent use.
@@ -26,14 +24,8 @@ public final class Holdfast implements Closeable {
     private static final int STREAM = 0;
     private static final int IDEMPOTENT = 1;
 
-    /** The clients whose queued data the exit of the virtual machine must deliver. */
-    private static final Set<Holdfast> OPEN_CLIENTS = ConcurrentHashMap.newKeySet();
-
-    static {
-        Runtime.getRuntime().addShutdownHook(new Thread(Holdfast::closeOpenClients, "holdfast-shutdown"));
-    }
-
     private final long handle;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
 
     private Holdfast(long handle) {
         this.handle = handle;
@@ -49,9 +41,7 @@ public final class Holdfast implements Closeable {
     /** Returns a client, which connects on first use. With routers it uses only those, in that order. */
     public static Holdfast open(Path identityPath, String... routers) throws IOException {
         String names = checkText(String.join("\n", routers));
-        Holdfast client = new Holdfast(check(error -> FUNCTIONS.holdfast_open(identityPath.toString(), names, error)));
-        OPEN_CLIENTS.add(client);
-        return client;
+        return new Holdfast(check(error -> FUNCTIONS.holdfast_open(identityPath.toString(), names, error)));
     }
 
     /** Returns a connection once a host of service has accepted it. */
@@ -98,7 +88,8 @@ public final class Holdfast implements Closeable {
         long timeoutMs = toTimeoutMs(timeout);
         NativeLong size = new NativeLong(earlyData.length);
         return Connection.create(Interruptible.run((cancellation, error) ->
-                FUNCTIONS.holdfast_dial(handle, service, host, destination, mode, earlyData, size, timeoutMs, cancellation, error), ConnectionImpl::abort));
+                FUNCTIONS.holdfast_dial(handle, service, host, destination, mode, earlyData, size, timeoutMs, cancellation, error), ConnectionImpl::abort),
+                earlyData.length > 0);
     }
 
     /** Hosts service. It needs no quorum, and the listener rebinds by itself. */
@@ -117,25 +108,14 @@ public final class Holdfast implements Closeable {
     /** Closes the listeners and connections, and throws unless their queued data is delivered within timeout. */
     public void close(Duration timeout) throws IOException {
         long timeoutMs = toTimeoutMs(timeout);
-        if (OPEN_CLIENTS.remove(this)) {
-            check(error -> FUNCTIONS.holdfast_shutdown(handle, timeoutMs, 0, error));
+        if (!isClosed.getAndSet(true)) {
+            Blocking.run(error -> FUNCTIONS.holdfast_shutdown(handle, timeoutMs, 0, error));
         }
     }
 
-    /** Is {@link #close(Duration)} with the default timeout. The virtual machine does this at its exit. */
+    /** Is {@link #close(Duration)} with the default timeout. The exit of the virtual machine also delivers the queued data. */
     @Override
     public void close() throws IOException {
         close(DEFAULT_TIMEOUT);
-    }
-
-    private static void closeOpenClients() {
-        for (Holdfast client : OPEN_CLIENTS) {
-            try {
-                client.close();
-            } catch (IOException failure) {
-                Thread thread = Thread.currentThread();
-                thread.getUncaughtExceptionHandler().uncaughtException(thread, new UncheckedIOException(failure));
-            }
-        }
     }
 }

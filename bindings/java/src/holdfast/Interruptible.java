@@ -30,27 +30,39 @@ final class Interruptible {
     /** Returns the result of call. After an interrupt, discard gets a result that still arrives. */
     static <Result> Result run(Call<Result> call, Consumer<Result> discard) throws IOException {
         long cancellation = FUNCTIONS.holdfast_new_cancellation();
-        CompletableFuture<Result> future = new CompletableFuture<>();
-        EXECUTOR.execute(() -> {
-            try {
-                future.complete(NativeLibrary.check(error -> call.run(cancellation, error)));
-            } catch (IOException | RuntimeException | Error failure) {
-                future.completeExceptionally(failure);
-            }
-        });
+        CompletableFuture<Result> future = start(error -> call.run(cancellation, error));
         try {
-            return future.get();
+            return getResult(future);
         } catch (InterruptedException interruption) {
             future.thenAccept(discard);
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the thread was interrupted, and the call may have taken effect");
+        } finally {
+            FUNCTIONS.holdfast_close(cancellation);
+        }
+    }
+
+    /** Runs call on a platform thread. */
+    static <Result> CompletableFuture<Result> start(NativeLibrary.Call<Result> call) {
+        CompletableFuture<Result> future = new CompletableFuture<>();
+        EXECUTOR.execute(() -> {
+            try {
+                future.complete(NativeLibrary.check(call));
+            } catch (IOException | RuntimeException | Error failure) {
+                future.completeExceptionally(failure);
+            }
+        });
+        return future;
+    }
+
+    static <Result> Result getResult(CompletableFuture<Result> future) throws IOException, InterruptedException {
+        try {
+            return future.get();
         } catch (ExecutionException wrapper) {
             if (wrapper.getCause() instanceof IOException failure) {
                 throw (IOException) failure.fillInStackTrace();
             }
             throw new IllegalStateException(wrapper.getCause());
-        } finally {
-            FUNCTIONS.holdfast_close(cancellation);
         }
     }
 }

@@ -19,7 +19,8 @@ public final class Listener extends ServerSocket {
     @Override
     public Connection accept() throws IOException {
         long timeoutMs = NativeLibrary.toTimeoutMs(getSoTimeout());
-        return Connection.create(check(error -> FUNCTIONS.holdfast_accept(handle, timeoutMs, error)));
+        return Connection.create(Blocking.transfer(handle, timeoutMs, FUNCTIONS::holdfast_wait_readable, (callTimeoutMs, error) ->
+                FUNCTIONS.holdfast_accept(handle, callTimeoutMs, error)), false);
     }
 
     @Override

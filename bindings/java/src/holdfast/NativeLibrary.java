@@ -37,6 +37,14 @@ final class NativeLibrary {
 
         long holdfast_write_part(long connection, Pointer data, NativeLong size, NativeLong remainingSize, long timeoutMs, Pointer error);
 
+        int holdfast_wait_readable(long handle, long timeoutMs, Pointer error);
+
+        int holdfast_wait_writable(long connection, long timeoutMs, Pointer error);
+
+        long holdfast_get_readable_size(long connection, Pointer error);
+
+        int holdfast_close_read(long connection, Pointer error);
+
         int holdfast_close_write(long connection, Pointer error);
 
         int holdfast_abort(long connection, Pointer error);
@@ -48,6 +56,10 @@ final class NativeLibrary {
         int holdfast_shutdown(long client, long timeoutMs, long cancellation, Pointer error);
 
         void holdfast_close(long handle);
+
+        int holdfast_abandon(long handle);
+
+        int holdfast_set_closed_at_exit(long connection, int isClosedAtExit, Pointer error);
 
         void holdfast_free(Pointer text);
     }

@@ -102,6 +102,27 @@ class BindingTest(unittest.TestCase):
         dialed.close()
         self.assertRaises(ConnectionResetError, receive_all, accepted)
 
+    def test_shutdown_after_a_partial_sendall_is_no_eof(self) -> None:
+        dialed, accepted = self.open_pair()
+        dialed.settimeout(0.3)
+        self.assertRaises(TimeoutError, dialed.sendall, PAYLOAD)
+        self.assertRaises(ConnectionResetError, dialed.shutdown, socket.SHUT_WR)
+        self.assertRaises(ConnectionResetError, receive_all, accepted)
+
+    def test_close_reports_data_that_a_blocked_write_has_cost(self) -> None:
+        dialed, _ = self.open_pair()
+        dialed.settimeout(0.3)
+        with contextlib.suppress(TimeoutError):
+            while True:
+                dialed.send(PAYLOAD)
+        dialed.settimeout(None)
+        heartbeat = self.pool.submit(dialed.sendall, PAYLOAD)
+        while not heartbeat.running():
+            time.sleep(0.01)
+        time.sleep(1)
+        dialed.close()
+        self.assertRaisesRegex(holdfast.ConnectionReset, "queued data", self.client.close)
+
     def test_signal_ends_the_close_of_a_client(self) -> None:
         signal.signal(signal.SIGINT, signal.default_int_handler)
         dialed, accepted = self.open_pair()
@@ -131,6 +152,24 @@ class BindingTest(unittest.TestCase):
         self.require_interrupt(lambda: self.open_unreachable_client().dial("wms", timeout=None))
         accepted.sendall(b"x")
         self.assertEqual(dialed.recv(1), b"x")
+
+    def test_signals_lose_no_accepted_connection(self) -> None:
+        def raise_interrupt(_: int, frame: Any) -> None:
+            if frame.f_globals["__name__"].startswith("holdfast"):
+                raise InterruptedError
+
+        dialed, accepted = [self.client.dial("wms", bytes([index])) for index in range(50)], list[holdfast.Connection]()
+        signal.signal(signal.SIGALRM, raise_interrupt)
+        signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+        try:
+            while len(accepted) < len(dialed):
+                with contextlib.suppress(InterruptedError):
+                    accepted.append(self.listener.accept()[0])
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+        self.assertEqual([connection.recv(1)[0] for connection in accepted], list(range(50)))
+        for connection in dialed + accepted:
+            connection.close()
 
     def test_dial_ends_by_cancellation_or_timeout(self) -> None:
         client, cancellation = self.open_unreachable_client(), holdfast.Cancellation()

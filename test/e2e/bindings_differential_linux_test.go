@@ -1,0 +1,176 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+const (
+	scenarioSeed    = 7
+	scenarioTimeout = 40 * time.Second
+)
+
+// scenarioEnd is what a binding does at the end of a scenario. A socket always gives EOF.
+type scenarioEnd int
+
+const (
+	endsWithEOF scenarioEnd = iota
+	endsWithReset
+	// endsWithReportedReset also says on stderr that the connection was not closed.
+	endsWithReportedReset
+)
+
+// scenarioOutcome is what a scenario's peer has received, and how its program has ended.
+type scenarioOutcome struct {
+	data              []byte
+	readError         error
+	exitState, stderr string
+}
+
+func formatScenarioRecords() (records []byte) {
+	for index := range 20_000 {
+		records = fmt.Appendf(records, "%d %d\n", scenarioSeed, index)
+	}
+	return records
+}
+
+// sendInPieces pauses in the middle of lines.
+func sendInPieces(conn net.Conn, data []byte) error {
+	random := rand.New(rand.NewPCG(scenarioSeed, 0))
+	for len(data) > 0 {
+		count, err := conn.Write(data[:min(len(data), 1+random.IntN(3000))])
+		if err != nil {
+			return err
+		}
+		data = data[count:]
+		time.Sleep(time.Duration(random.IntN(5000)) * time.Microsecond)
+	}
+	return conn.(interface{ CloseWrite() error }).CloseWrite()
+}
+
+func runBindingScenario(t *testing.T, listener net.Listener, command []string, scenario, target string) (outcome scenarioOutcome) {
+	program := newProgram(t, slices.Concat(command, []string{scenario, strconv.Itoa(scenarioSeed), target})...)
+	var stderr bytes.Buffer
+	program.Stderr = &stderr
+	requireNoError(t, program.Start())
+	deadline := time.Now().Add(scenarioTimeout)
+	defer time.AfterFunc(scenarioTimeout, func() { _ = program.Process.Kill() }).Stop()
+	defer func() {
+		_ = program.Wait()
+		outcome.exitState, outcome.stderr = program.ProcessState.String(), stderr.String()
+	}()
+	requireNoError(t, listener.(interface{ SetDeadline(time.Time) error }).SetDeadline(deadline))
+	conn, err := listener.Accept()
+	if err != nil {
+		return scenarioOutcome{readError: err}
+	}
+	defer conn.Close()
+	requireNoError(t, conn.SetDeadline(deadline))
+	if strings.HasPrefix(scenario, "echo_") {
+		err = sendInPieces(conn, formatScenarioRecords())
+	} else {
+		// The records exceed the window, so a program that does not wait for their delivery has ended by now.
+		time.Sleep(200 * time.Millisecond)
+	}
+	data, readError := io.ReadAll(conn)
+	return scenarioOutcome{data: data, readError: errors.Join(err, readError)}
+}
+
+// compareWithSocket runs each scenario of command over TCP and over the binding.
+func compareWithSocket(t *testing.T, command []string, scenarios map[string]scenarioEnd) {
+	c := startDevCluster(t)
+	server, err := sdk.Open(t.Context(), c.resolveIdentity("server"))
+	requireNoError(t, err)
+	defer server.Close()
+	listener, err := server.Listen(t.Context(), "wms")
+	requireNoError(t, err)
+	socketListener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer socketListener.Close()
+	for scenario, end := range scenarios {
+		t.Run(scenario, func(t *testing.T) {
+			expected := runBindingScenario(t, socketListener, command, scenario, strconv.Itoa(socketListener.Addr().(*net.TCPAddr).Port))
+			if expected.readError != nil || !bytes.Equal(expected.data, formatScenarioRecords()) {
+				t.Fatalf("a socket gave size=%d error=%v, expected every record and EOF\n%s", len(expected.data), expected.readError, expected.stderr)
+			}
+			actual := runBindingScenario(t, listener, command, scenario, c.resolveIdentity("scanner"))
+			if !bytes.Equal(actual.data, expected.data) || actual.exitState != expected.exitState {
+				t.Errorf("seed=%d gave size=%d and %q, and a socket size=%d and %q", scenarioSeed, len(actual.data), actual.exitState, len(expected.data), expected.exitState)
+			}
+			if end == endsWithEOF && actual.readError != nil || end != endsWithEOF && !errors.Is(actual.readError, sdk.ErrReset) {
+				t.Errorf("the peer read error=%v, expected is_reset=%t", actual.readError, end != endsWithEOF)
+			}
+			if isReported := strings.Contains(actual.stderr, "was not closed"); isReported != (end == endsWithReportedReset) {
+				t.Errorf("is_reported=%t, expected the opposite", isReported)
+			}
+			if t.Failed() || actual.stderr != "" && expected.stderr == "" && end == endsWithEOF {
+				t.Errorf("stderr:\n%s", actual.stderr)
+			}
+		})
+	}
+}
+
+func TestBindingForPythonMatchesSocket(t *testing.T) {
+	requirePackages(t)
+	compareWithSocket(t, append(installPython(t), "-W", "ignore::DeprecationWarning", resolveSource(t, "testdata/bindings/run_scenario.py")), map[string]scenarioEnd{
+		"echo_recv_with_signals":           endsWithEOF,
+		"echo_readline_with_signals":       endsWithEOF,
+		"echo_readline_with_timeouts":      endsWithEOF,
+		"refuse_text_after_timeout":        endsWithEOF,
+		"send_with_signals":                endsWithEOF,
+		"flush_with_signals":               endsWithEOF,
+		"stop_reader_by_shutdown":          endsWithEOF,
+		"refuse_pickle":                    endsWithEOF,
+		"close_in_forked_worker":           endsWithEOF,
+		"close_before_os_exit":             endsWithEOF,
+		"close_before_interrupt":           endsWithEOF,
+		"fork_in_mid_stream":               endsWithEOF,
+		"write_in_atexit":                  endsWithEOF,
+		"close_client_with_unflushed_file": endsWithEOF,
+		"raise_in_with":                    endsWithReset,
+		"raise_uncaught":                   endsWithReportedReset,
+		"exit_in_signal_handler":           endsWithReportedReset,
+		"crash_in_thread":                  endsWithReportedReset,
+		"exit_beside_daemon_writer":        endsWithReportedReset,
+	})
+}
+
+func TestBindingForJavaMatchesSocket(t *testing.T) {
+	requirePackages(t)
+	java, classes := installJava(t), t.TempDir()
+	classPath := &java[len(java)-1]
+	requireCommand(t, "javac", "-cp", *classPath, "-d", classes, "testdata/bindings/RunScenario.java")
+	*classPath += ":" + classes
+	compareWithSocket(t, append(java, "RunScenario"), map[string]scenarioEnd{
+		"echo_when_available":     endsWithEOF,
+		"stop_reader_by_shutdown": endsWithEOF,
+		"finish_in_shutdown_hook": endsWithEOF,
+		"return_without_close":    endsWithEOF,
+		"raise_uncaught":          endsWithReportedReset,
+		"terminate_in_mid_stream": endsWithReportedReset,
+	})
+}
+
+func TestBindingForCMatchesSocket(t *testing.T) {
+	requirePackages(t)
+	compareWithSocket(t, []string{compileC(t, "testdata/bindings/run_scenario.c")}, map[string]scenarioEnd{
+		"echo_with_signals":         endsWithEOF,
+		"wait_for_blocked_signals":  endsWithEOF,
+		"handle_signal_during_read": endsWithEOF,
+		"fork_in_mid_stream":        endsWithEOF,
+		"write_in_atexit":           endsWithEOF,
+		"cancel_shutdown":           endsWithEOF,
+		"exit_in_mid_stream":        endsWithReportedReset,
+	})
+}

@@ -1,0 +1,232 @@
+"""Runs one scenario over a socket or over the binding: run_scenario.py SCENARIO SEED PORT|IDENTITY_FILE.
+
+An `echo_` scenario sends back what it reads. Every other one sends the seed's records.
+"""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import copy
+import multiprocessing
+import os
+import pickle
+import random
+import signal
+import socket
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+# Like logging's, this function is registered before any of the binding, and so runs after them.
+EXIT_FUNCTIONS: list[Callable[[], object]] = []
+atexit.register(lambda: [function() for function in EXIT_FUNCTIONS])
+
+import holdfast  # noqa: E402
+
+SCENARIO, SEED, TARGET = sys.argv[1], int(sys.argv[2]), sys.argv[3]
+IS_SOCKET = TARGET.isdigit()
+RECORDS = [b"%d %d\n" % (SEED, index) for index in range(20_000)]
+DATA = b"".join(RECORDS)
+RANDOM = random.Random(SEED)
+KEPT: list[Any] = []
+
+
+class AlarmError(Exception):
+    pass
+
+
+def connect() -> Any:
+    return socket.create_connection(("127.0.0.1", int(TARGET))) if IS_SOCKET else holdfast.open(TARGET).dial("wms")
+
+
+def connect_globally() -> Any:
+    KEPT.append(connect())
+    return KEPT[-1]
+
+
+@contextlib.contextmanager
+def raise_alarms() -> Iterator[None]:
+    """Raises AlarmError about every 0.3 ms at whichever point of the binding runs. A socket has no Python code, and loses a count at a signal."""
+    def raise_alarm(_: int, frame: Any) -> None:
+        if frame.f_globals["__name__"].startswith("holdfast"):
+            raise AlarmError
+
+    signal.signal(signal.SIGALRM, raise_alarm)
+    signal.setitimer(signal.ITIMER_REAL, 0.001, RANDOM.uniform(0.0002, 0.0004))
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+
+def read_with_retries(read: Callable[[], bytes]) -> bytes:
+    parts: list[bytes] = []
+    while True:
+        with contextlib.suppress(AlarmError, TimeoutError):
+            parts.append(read())
+            if not parts[-1]:
+                return b"".join(parts)
+
+
+def echo_recv_with_signals() -> None:
+    with connect() as connection:
+        with raise_alarms():
+            data = read_with_retries(lambda: bytes(connection.recv(RANDOM.randint(1, 200))))
+        connection.sendall(data)
+
+
+def echo_readline_with_signals() -> None:
+    with connect() as connection, connection.makefile("rb") as file:
+        with raise_alarms():
+            data = read_with_retries(file.readline)
+        connection.sendall(data)
+
+
+def echo_readline_with_timeouts() -> None:
+    with connect() as connection, connection.makefile("rb") as file:
+        # A socket's file refuses to continue after a timeout.
+        connection.settimeout(None if IS_SOCKET else 0.001)
+        data = read_with_retries(file.readline)
+        connection.settimeout(None)
+        connection.sendall(data)
+
+
+def refuse_text_after_timeout() -> None:
+    with connect() as connection, connection.makefile("r") as file:
+        connection.settimeout(0.01)
+        with contextlib.suppress(TimeoutError):
+            file.readline()
+        try:
+            file.readline()
+        except OSError as error:
+            assert not isinstance(error, TimeoutError)
+        connection.settimeout(None)
+        connection.sendall(DATA)
+
+
+def send_with_signals() -> None:
+    with connect() as connection, raise_alarms():
+        offset = 0
+        while offset < len(DATA):
+            with contextlib.suppress(AlarmError):
+                offset += connection.send(DATA[offset:offset + RANDOM.randint(1, 50)])
+
+
+def flush_with_signals() -> None:
+    with connect() as connection, connection.makefile("wb") as file:
+        for start in range(0, len(RECORDS), 10):
+            file.write(b"".join(RECORDS[start:start + 10]))
+            with contextlib.suppress(AlarmError), raise_alarms():
+                signal.setitimer(signal.ITIMER_REAL, RANDOM.uniform(1e-6, 1e-4))
+                file.flush()
+            file.flush()
+
+
+def stop_reader_by_shutdown() -> None:
+    with connect() as connection:
+        reader = threading.Thread(target=lambda: KEPT.append(connection.recv(1)))
+        reader.start()
+        time.sleep(0.1)
+        connection.shutdown(socket.SHUT_RD)
+        reader.join()
+        assert KEPT == [b""]
+        connection.sendall(DATA)
+
+
+def refuse_pickle() -> None:
+    with connect() as connection:
+        duplicators: list[Callable[[Any], object]] = [pickle.dumps, copy.copy]
+        for duplicate in duplicators:
+            with contextlib.suppress(TypeError):
+                raise AssertionError(duplicate(connection))
+        connection.sendall(DATA)
+
+
+def send_and_close() -> None:
+    with connect_globally() as connection:
+        connection.sendall(DATA)
+
+
+def close_in_forked_worker() -> None:
+    worker = multiprocessing.get_context("fork").Process(target=send_and_close)
+    worker.start()
+    worker.join()
+
+
+def close_before_os_exit() -> None:
+    send_and_close()
+    os._exit(0)
+
+
+def close_before_interrupt() -> None:
+    send_and_close()
+    raise KeyboardInterrupt
+
+
+def fork_in_mid_stream() -> None:
+    with connect() as connection:
+        connection.sendall(DATA[:1000])
+        if os.fork() == 0:
+            sys.exit(0)
+        os.wait()
+        connection.sendall(DATA[1000:])
+
+
+def write_in_atexit() -> None:
+    file = connect_globally().makefile("w")
+    file.write(DATA[:-100].decode())
+    EXIT_FUNCTIONS.append(lambda: print(DATA[-100:].decode(), end="", file=file, flush=True))
+
+
+def close_client_with_unflushed_file() -> None:
+    manager: Any = contextlib.nullcontext() if IS_SOCKET else holdfast.open(TARGET)
+    with manager as client:
+        KEPT.append((client.dial("wms") if client else connect()).makefile("wb"))
+        for record in RECORDS:
+            KEPT[0].write(record)
+    if IS_SOCKET:
+        KEPT[0].close()
+
+
+def raise_in_with() -> None:
+    with contextlib.suppress(AlarmError), connect() as connection:
+        connection.sendall(DATA)
+        raise AlarmError
+
+
+def raise_uncaught() -> None:
+    connect_globally().sendall(DATA)
+    raise AlarmError
+
+
+def exit_in_signal_handler() -> None:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    connect_globally().sendall(DATA)
+    signal.raise_signal(signal.SIGTERM)
+
+
+def crash_in_thread() -> None:
+    def send_and_crash() -> None:
+        connection = connect()
+        connection.sendall(DATA)
+        raise AlarmError
+
+    threading.Thread(target=send_and_crash).start()
+
+
+def exit_beside_daemon_writer() -> None:
+    connection, has_sent = connect_globally(), threading.Event()
+
+    def send_and_sleep() -> None:
+        connection.sendall(DATA)
+        has_sent.set()
+        time.sleep(600)
+
+    threading.Thread(target=send_and_sleep, daemon=True).start()
+    has_sent.wait()
+
+
+globals()[SCENARIO]()
