@@ -57,6 +57,8 @@ type datagramFlow struct {
 	failure error
 	// origin is set during a trial, in which socket carries one datagram to another server and origin carries the rest.
 	origin *trialOrigin
+	// refused is set while the flow awaits ICMP errors on a socket that it has left.
+	refused *refusedDatagrams
 	// endDirection is set from start until the server's direction has ended.
 	endDirection func(err error)
 	attempt
@@ -66,9 +68,18 @@ type datagramFlow struct {
 type trialOrigin struct {
 	socket net.Conn
 	attempt
-	// sent holds the first maxRetainedSize bytes that socket has carried in the trial, for a server that replies.
-	sent     [][]byte
-	sentSize int
+	// held has the datagrams that follow the trial's own, for the server that replies first. After
+	// minRepeatDelay, or beyond maxRetainedSize, isReleased is set and socket gets them.
+	held       [][]byte
+	heldSize   int
+	isReleased bool
+}
+
+func (o *trialOrigin) releaseHeld() {
+	for _, payload := range o.held {
+		_, _ = o.socket.Write(slices.Concat(o.header, payload))
+	}
+	o.held, o.isReleased = nil, true
 }
 
 // attempt is a flow's use of one server.
@@ -164,6 +175,7 @@ func (f *datagramFlow) connectAny(servers []netip.AddrPort) error {
 func (f *datagramFlow) connect(server netip.AddrPort) error {
 	if origin := f.origin; origin != nil && origin.server == server {
 		f.origin = nil
+		origin.releaseHeld()
 		f.replaceSocket(origin.socket, origin.attempt)
 		return nil
 	}
@@ -189,10 +201,10 @@ func (f *datagramFlow) connect(server netip.AddrPort) error {
 	return nil
 }
 
-// replaceSocket closes the previous socket, unless that is the origin's.
+// replaceSocket closes the previous socket, unless that is the origin's or awaits ICMP errors.
 func (f *datagramFlow) replaceSocket(socket net.Conn, next attempt) {
 	f.attempt = next
-	if previous := f.socket.Swap(&socket); previous != nil && !f.isOriginSocket(*previous) {
+	if previous := f.socket.Swap(&socket); previous != nil && !f.isOriginSocket(*previous) && !f.isRefusedSocket(*previous) {
 		f.closeSocket(*previous)
 	}
 	if f.ctx.Err() != nil {
@@ -232,6 +244,7 @@ func (f *datagramFlow) releaseSocket() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.closeOrigin()
+	f.dropRefused()
 	f.closeSocket(f.getSocket())
 }
 
@@ -281,6 +294,11 @@ func (f *datagramFlow) watchReplies(socket net.Conn) {
 // handleReplyError ends the flow if socket is its present one, unless err is an ICMP error. err is nil once socket is closed.
 func (f *datagramFlow) handleReplyError(socket net.Conn, err error) (isDone bool) {
 	f.mutex.Lock()
+	if socket != f.getSocket() && f.isRefusedSocket(socket) && isUnreachable(err) {
+		defer f.mutex.Unlock()
+		f.countRefusals(clearErrorQueue(socket))
+		return false
+	}
 	if socket != f.getSocket() || f.endDirection == nil {
 		defer f.mutex.Unlock()
 		return f.handleOriginError(socket, err)
@@ -313,8 +331,10 @@ func (f *datagramFlow) recordReply(socket net.Conn) {
 	f.markAnswered()
 	f.keepLease()
 	if origin := f.origin; origin != nil {
+		held := origin.held
+		origin.held = nil
 		f.closeOrigin()
-		for _, payload := range origin.sent {
+		for _, payload := range held {
 			f.write(payload)
 		}
 	}
@@ -447,7 +467,7 @@ func addRetainedSize(size int, payload []byte) int {
 	return min(size+len(payload)+32, maxRetainedSize+1)
 }
 
-// canRepeatDatagrams reports whether an ICMP error shows that the server has received nothing of this flow.
+// canRepeatDatagrams reports whether ICMP errors can still show that the server has received nothing of this flow.
 func (f *datagramFlow) canRepeatDatagrams() bool {
 	isRecent := time.Since(f.unansweredSince) < retentionTime
 	return len(f.servers) > 1 && !f.hasReplied && isRecent && f.retainedSize <= maxRetainedSize

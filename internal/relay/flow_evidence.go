@@ -14,7 +14,7 @@ func (f *datagramFlow) handleICMPError(err error) bool {
 	if !isUnreachable(err) {
 		return false
 	}
-	clearErrorQueue(f.getSocket())
+	errorCount := clearErrorQueue(f.getSocket())
 	if f.unreachableSince.IsZero() {
 		f.unreachableSince = time.Now()
 	}
@@ -26,16 +26,14 @@ func (f *datagramFlow) handleICMPError(err error) bool {
 		f.backend.servers.recordVerdict(f.server, verdictUnreachable)
 	}
 	f.unreachable = append(f.unreachable, f.server)
-	var unsent [][]byte
-	if f.canRepeatDatagrams() {
-		unsent = f.retained
+	canRepeat := f.canRepeatDatagrams()
+	if canRepeat {
+		f.holdRefused()
 	}
 	if f.connectAny(f.listOtherServers()) != nil {
 		f.fail(err)
-		return true
-	}
-	for _, payload := range unsent {
-		f.write(payload)
+	} else if canRepeat {
+		f.countRefusals(errorCount)
 	}
 	return true
 }
@@ -60,10 +58,22 @@ func (f *datagramFlow) reviewSilence(payload []byte) {
 	case f.isServerTrusted(silence):
 	case history.recordRequest(f.caller, f.server, payload) && history.getVerdict(f.server) != verdictSilent:
 		history.recordVerdict(f.server, verdictSilent)
-		if f.origin = (&trialOrigin{socket: f.getSocket(), attempt: f.attempt}); !f.connectUntried() {
-			f.origin = nil
-		}
+		f.startTrial()
 	}
+}
+
+// startTrial does nothing if every other server has failed.
+func (f *datagramFlow) startTrial() {
+	origin := &trialOrigin{socket: f.getSocket(), attempt: f.attempt}
+	if f.origin = origin; !f.connectUntried() {
+		f.origin = nil
+		return
+	}
+	time.AfterFunc(minRepeatDelay, func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		origin.releaseHeld()
+	})
 }
 
 // reviewName returns for how long the flow has sent without a reply, and resolves its target's name again if that is long.
@@ -111,14 +121,16 @@ func (f *datagramFlow) writeToOrigin(payload []byte) bool {
 		f.closeOrigin()
 		return false
 	}
+	// The origin's retained datagrams are no longer all of the flow's.
+	origin.retained, origin.retainedSize = nil, maxRetainedSize+1
+	if origin.heldSize = addRetainedSize(origin.heldSize, payload); !origin.isReleased && origin.heldSize <= maxRetainedSize {
+		origin.held = append(origin.held, slices.Clone(payload))
+		return true
+	}
+	origin.releaseHeld()
 	if _, err := origin.socket.Write(slices.Concat(origin.header, payload)); err != nil {
 		f.closeOrigin()
 		return false
-	}
-	// The origin's retained datagrams are no longer all of the flow's.
-	origin.retained, origin.retainedSize = nil, maxRetainedSize+1
-	if origin.sentSize = addRetainedSize(origin.sentSize, payload); origin.sentSize <= maxRetainedSize {
-		origin.sent = append(origin.sent, slices.Clone(payload))
 	}
 	return true
 }
@@ -143,6 +155,7 @@ func (f *datagramFlow) handleOriginError(socket net.Conn, err error) (isDone boo
 
 func (f *datagramFlow) closeOrigin() {
 	if f.origin != nil {
+		f.origin.releaseHeld()
 		f.closeSocket(f.origin.socket)
 		f.origin = nil
 	}

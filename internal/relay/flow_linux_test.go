@@ -267,3 +267,61 @@ func TestLateReplyEndsTrial(t *testing.T) {
 	first.isSilent.Store(false)
 	requireEcho(t, flow, "next")
 }
+
+func TestDeliveredDatagramIsNotRepeatedAfterICMPError(t *testing.T) {
+	first, second, backend := startServerPair(t)
+	first.isSilent.Store(true)
+	flow := openClientFlow(t, backend)
+	mustSucceed(flow.Write([]byte("delivered")))
+	for first.receivedCount.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	first.Close()
+	mustSucceed(flow.Write([]byte("lost")))
+	waitForServer(t, backend, second)
+	requireEcho(t, flow, "next")
+}
+
+func TestDatagramsAreRepeatedOnceEachWasRefused(t *testing.T) {
+	first, second, backend := startServerPair(t)
+	first.isSilent.Store(true)
+	flow := openClientFlow(t, backend)
+	mustSucceed(flow.Write([]byte("first")))
+	for first.receivedCount.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	first.Close()
+	mustSucceed(flow.Write([]byte("second")))
+	waitForServer(t, backend, second)
+	// A further datagram draws the error that a distant server would still be sending.
+	changeOnlyFlow(backend, func(flow *datagramFlow) { mustSucceed(flow.refused.socket.Write(nil)) })
+	for _, expected := range []string{"first", "second"} {
+		buffer := make([]byte, 64)
+		if size, err := flow.Read(buffer); err != nil || string(buffer[:size]) != expected {
+			t.Fatalf("Read = %q, %v; expected %q", buffer[:size], err, expected)
+		}
+	}
+}
+
+func TestTrialRepeatsNoDatagram(t *testing.T) {
+	first, second, backend := startServerPair(t)
+	first.isSilent.Store(true)
+	second.isSilent.Store(true)
+	flow := openClientFlow(t, backend)
+	for index, payload := range []string{"heartbeat", "heartbeat", "order"} {
+		mustSucceed(flow.Write([]byte(payload)))
+		for first.receivedCount.Load()+second.receivedCount.Load() <= int64(index) {
+			time.Sleep(time.Millisecond)
+		}
+		if index == 0 {
+			time.Sleep(minRepeatDelay)
+		}
+	}
+	changeOnlyFlow(backend, func(flow *datagramFlow) { mustSucceed(second.WriteTo([]byte("reply"), flow.getSocket().LocalAddr())) })
+	mustSucceed(flow.Read(make([]byte, 64)))
+	second.isSilent.Store(false)
+	requireEcho(t, flow, "next")
+	if count := first.receivedCount.Load() + second.receivedCount.Load(); count != 4 {
+		t.Errorf("received_count=%d, expected each of 4 datagrams once", count)
+	}
+}

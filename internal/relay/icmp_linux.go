@@ -15,11 +15,24 @@ func enableICMPErrors(conn net.Conn) {
 	})
 }
 
-// clearErrorQueue drops the details of reported errors, which would fill the socket's receive buffer.
-func clearErrorQueue(conn net.Conn) {
+// clearErrorQueue drops the details of reported errors, which would fill the socket's receive buffer. It counts those that ICMP has caused.
+func clearErrorQueue(conn net.Conn) (icmpErrorCount int) {
+	// originOffset locates ee_origin in a struct sock_extended_err.
+	const originOffset = 4
 	controlSocket(conn, func(descriptor int) {
-		for err := error(nil); err == nil; {
-			_, _, _, _, err = unix.Recvmsg(descriptor, make([]byte, 1), nil, unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT)
+		control := make([]byte, 128)
+		for {
+			_, controlSize, _, _, err := unix.Recvmsg(descriptor, make([]byte, 1), control, unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT)
+			if err != nil {
+				return
+			}
+			messages, _ := unix.ParseSocketControlMessage(control[:controlSize])
+			if len(messages) > 0 && len(messages[0].Data) > originOffset {
+				if origin := messages[0].Data[originOffset]; origin == unix.SO_EE_ORIGIN_ICMP || origin == unix.SO_EE_ORIGIN_ICMP6 {
+					icmpErrorCount++
+				}
+			}
 		}
 	})
+	return icmpErrorCount
 }
