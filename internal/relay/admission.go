@@ -61,12 +61,13 @@ func (a *admission) admit(caller, target string) error {
 	return nil
 }
 
-// release takes the local port that the connection has left in TIME_WAIT, or 0.
-func (a *admission) release(caller, target string, heldPort uint16) {
+// release takes the local port that the connection has left in TIME_WAIT, or the zero value.
+func (a *admission) release(caller, target string, heldPort closedPort) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.open.add(caller, -1); heldPort != 0 {
-		a.getOrCreateClosed(target).recordClose(closedPort{caller, heldPort, time.Now()})
+	if a.open.add(caller, -1); heldPort.number != 0 {
+		heldPort.caller, heldPort.closedAt = caller, time.Now()
+		a.getOrCreateClosed(target).recordClose(heldPort)
 	}
 }
 
@@ -116,13 +117,16 @@ var reusesClosedPorts = sync.OnceValue(func() bool {
 	return strings.TrimSpace(string(setting)) == "1"
 })
 
-// getHeldPort returns the local port that closing server first leaves unusable, or 0. By default Linux reuses those on loopback.
-func getHeldPort(server net.Conn) uint16 {
+// getHeldPort returns the local port that closing server first leaves unusable, or the zero value. By default Linux reuses those on loopback.
+func getHeldPort(server net.Conn, hasServerEnded bool) (port closedPort) {
 	remote, isSocket := server.RemoteAddr().(*net.TCPAddr)
 	if !isSocket || remote.IP.IsLoopback() || reusesClosedPorts() {
-		return 0
+		return port
 	}
-	return getLocalPort(server)
+	if port.number = getLocalPort(server); port.number != 0 && !hasServerEnded {
+		port.halfClosed = getSocketAddresses(server)
+	}
+	return port
 }
 
 // getLocalPort returns 0 unless conn is a TCP socket.

@@ -115,7 +115,7 @@ func (b *Backend) Serve(ctx context.Context, client Conn, done func(err error)) 
 	case target.Network == address.UDP:
 		b.serveFlow(ctx, client, target, done)
 	default:
-		b.serveStream(ctx, client, target, func(heldPort uint16, err error) {
+		b.serveStream(ctx, client, target, func(heldPort closedPort, err error) {
 			b.admission.release(client.PeerName(), target.Address, heldPort)
 			done(err)
 		})
@@ -126,7 +126,7 @@ func (b *Backend) Serve(ctx context.Context, client Conn, done func(err error)) 
 func (b *Backend) serveFlow(ctx context.Context, client Conn, target address.Target, done func(err error)) {
 	flow, err := b.openFlow(ctx, client, target)
 	// The table of flows bounds the established ones.
-	b.admission.release(client.PeerName(), target.Address, 0)
+	b.admission.release(client.PeerName(), target.Address, closedPort{})
 	if err != nil {
 		done(reject(client, err))
 		return
@@ -158,11 +158,11 @@ func (b *Backend) trackForwarding(client Conn, target address.Target, server net
 	return b.forwarding.track(target, abort)
 }
 
-// serveStream is Serve for an admitted TCP client. heldPort is the port that it leaves in TIME_WAIT, or 0.
-func (b *Backend) serveStream(ctx context.Context, client Conn, target address.Target, done func(heldPort uint16, err error)) {
+// serveStream is Serve for an admitted TCP client. heldPort is the port that it leaves in TIME_WAIT, or the zero value.
+func (b *Backend) serveStream(ctx context.Context, client Conn, target address.Target, done func(heldPort closedPort, err error)) {
 	server, err := b.connect(ctx, client, target)
 	if err != nil {
-		done(0, reject(client, err))
+		done(closedPort{}, reject(client, err))
 		return
 	}
 	p := newPipe(client, server)
@@ -183,9 +183,9 @@ func (b *Backend) serveStream(ctx context.Context, client Conn, target address.T
 		if isUndelivered.Load() {
 			err = ErrUndelivered
 		}
-		var heldPort uint16
+		var heldPort closedPort
 		if serverEnd.closesFirst {
-			heldPort = getHeldPort(server)
+			heldPort = getHeldPort(server, serverEnd.hasEnded.Load())
 		}
 		done(heldPort, err)
 	}

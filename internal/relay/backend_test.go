@@ -195,7 +195,7 @@ func TestOneCallerCannotLeaveEveryPortInTimeWait(t *testing.T) {
 		limits := admission{maxOpen: 100, maxClosed: 10}
 		countConnects := func(caller, target string) (count int) {
 			for ; limits.admit(caller, target) == nil; count++ {
-				limits.release(caller, target, 40000)
+				limits.release(caller, target, closedPort{number: 40000})
 			}
 			return count
 		}

@@ -1,6 +1,9 @@
 package relay
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 const (
 	// timeWaitDuration is how long Linux keeps the port of a connection that it closed first.
@@ -16,6 +19,20 @@ type closedPort struct {
 	caller   string
 	number   uint16
 	closedAt time.Time
+	// halfClosed is set if the socket was closed before its server's FIN.
+	halfClosed *socketAddresses
+}
+
+type socketAddresses struct{ local, remote *net.TCPAddr }
+
+// getSocketAddresses requires a TCP socket, which may be closed.
+func getSocketAddresses(socket net.Conn) *socketAddresses {
+	return &socketAddresses{socket.LocalAddr().(*net.TCPAddr), socket.RemoteAddr().(*net.TCPAddr)}
+}
+
+// isReusable is false while the server has the connection open. A connect would reset that, and some systems then discard an unread upload.
+func (p closedPort) isReusable() bool {
+	return p.halfClosed == nil || isInTimeWait(p.halfClosed.local, p.halfClosed.remote)
 }
 
 // closedPorts holds the ports in TIME_WAIT for one target. See journal/time-wait.md.

@@ -1,7 +1,10 @@
 package relay
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -14,9 +17,9 @@ import (
 // fillClosedPorts makes port the oldest of reuseThreshold ports in TIME_WAIT for target.
 func fillClosedPorts(backend *Backend, target string, port uint16) *closedPorts {
 	closed := backend.admission.getOrCreateClosed(target)
-	closed.addPort(&closed.reusable, closedPort{"first", port, time.Now().Add(-2 * minReuseAge)})
+	closed.addPort(&closed.reusable, closedPort{caller: "first", number: port, closedAt: time.Now().Add(-2 * minReuseAge)})
 	for closed.total < reuseThreshold {
-		closed.addPort(&closed.reusable, closedPort{"second", 1, time.Now().Add(time.Hour)})
+		closed.addPort(&closed.reusable, closedPort{caller: "second", number: 1, closedAt: time.Now().Add(time.Hour)})
 	}
 	return closed
 }
@@ -83,7 +86,7 @@ func TestReuseBindsOnlyThePortsOfOneSecond(t *testing.T) {
 				t.Fatalf("port=%d was reused at age=%s, expected at least %s", port, time.Since(closedAt[port]), minReuseAge)
 			}
 			closedAt[port] = time.Now()
-			limits.release("first", target, port)
+			limits.release("first", target, closedPort{number: port})
 		}
 		boundCount := 0
 		for port := range isBound {
@@ -95,4 +98,50 @@ func TestReuseBindsOnlyThePortsOfOneSecond(t *testing.T) {
 			t.Errorf("bound_port_count=%d, expected 1 to %d", boundCount, 2*connectsPerSecond)
 		}
 	})
+}
+
+func TestPortIsNotReusedBeforeServerHasClosed(t *testing.T) {
+	for _, hostPort := range []string{"127.0.0.1:0", "[::1]:0"} {
+		listener, err := net.Listen("tcp", hostPort)
+		if err != nil {
+			t.Skipf("listen on address=%s: %v", hostPort, err)
+		}
+		defer listener.Close()
+		backend, target := new(Backend), listener.Addr().String()
+		socket := mustSucceed(backend.dialReusing(t.Context(), address.TCP, target))
+		server := mustSucceed(listener.Accept())
+		mustSucceed(0, errors.Join(closeWrite(socket), socket.Close()))
+		mustSucceed(io.ReadAll(server))
+		// The kernel itself refuses the port until the delayed acknowledgment of the FIN.
+		time.Sleep(watchDelay)
+		closed := fillClosedPorts(backend, target, getLocalPort(socket))
+		closed.reusable[0].halfClosed = getSocketAddresses(socket)
+		port := closed.reusable[0]
+		next := mustSucceed(backend.dialReusing(t.Context(), address.TCP, target))
+		defer next.Close()
+		if getLocalPort(next) == port.number || len(closed.refused) != 1 {
+			t.Errorf("target=%s: the connect took the port of a connection that its server has open", target)
+		}
+		server.Close()
+		for deadline := time.Now().Add(20 * time.Second); !port.isReusable(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("target=%s: the port is not reusable after the server's close", target)
+			}
+		}
+	}
+}
+
+func TestRefusedReuseAtSecondAddressTakesFreePort(t *testing.T) {
+	resolveNames(t, func() []string { return []string{"127.0.0.2", "127.0.0.3"} })
+	listener, backend := mustSucceed(net.Listen("tcp", "127.0.0.3:0")), new(Backend)
+	defer listener.Close()
+	target := fmt.Sprint("server.site.example:", listener.Addr().(*net.TCPAddr).Port)
+	open := mustSucceed(backend.dialReusing(t.Context(), address.TCP, target))
+	defer open.Close()
+	fillClosedPorts(backend, target, getLocalPort(open))
+	socket, err := backend.dialReusing(t.Context(), address.TCP, target)
+	if err != nil {
+		t.Fatalf("dial error=%v, expected a connection from a free port", err)
+	}
+	socket.Close()
 }

@@ -90,12 +90,17 @@ func (b *Backend) openEvicting(open func() (net.Conn, error)) (net.Conn, error) 
 
 // dialReusing takes a port in TIME_WAIT if hostPort has many. The kernel refuses one whose connection had no TCP timestamps.
 func (b *Backend) dialReusing(ctx context.Context, network, hostPort string) (net.Conn, error) {
-	if port := b.admission.takeClosedPort(hostPort); port.number != 0 {
+	if port := b.admission.takeClosedPort(hostPort); !port.isReusable() {
+		b.admission.returnClosedPort(hostPort, port)
+	} else if port.number != 0 {
 		server, err := b.newDialFunc(port.number)(ctx, network, hostPort)
 		if getLocalPort(server) != port.number {
 			b.admission.returnClosedPort(hostPort, port)
 		}
-		if !errors.Is(err, syscall.EADDRNOTAVAIL) {
+		// A dial of a name returns only its first address's error.
+		_, parseError := netip.ParseAddrPort(hostPort)
+		mayHideRefusal := err != nil && parseError != nil && ctx.Err() == nil
+		if !errors.Is(err, syscall.EADDRNOTAVAIL) && !mayHideRefusal {
 			return server, err
 		}
 	}

@@ -55,10 +55,14 @@ func (e *endpoint) recordDeliveryBeforeFin() {
 }
 
 func (e *endpoint) acknowledgeIfDelivered() {
-	if e.isDeliveryAcknowledged.Load() {
+	source, isManual := e.other.conn.(acknowledger)
+	if !isManual || e.isDeliveryAcknowledged.Load() {
 		return
 	}
-	if source, isManual := e.other.conn.(acknowledger); isManual && e.getDeliveryState() == deliveryProven {
+	// Acknowledge covers all that has been read, so no read may follow the query.
+	e.other.input.readMutex.Lock()
+	defer e.other.input.readMutex.Unlock()
+	if e.getDeliveryState() == deliveryProven {
 		source.Acknowledge()
 	}
 }

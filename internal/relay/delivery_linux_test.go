@@ -144,7 +144,7 @@ func TestStopReportsUploadAndLeavesItToKernel(t *testing.T) {
 func serveThrough(ctx context.Context, client Conn, socket net.Conn) error {
 	result := make(chan error, 1)
 	backend := &Backend{options: Options{Dial: func(context.Context, string, string) (net.Conn, error) { return socket, nil }}}
-	backend.serveStream(ctx, client, address.Target{Network: address.TCP}, func(_ uint16, err error) { result <- err })
+	backend.serveStream(ctx, client, address.Target{Network: address.TCP}, func(_ closedPort, err error) { result <- err })
 	return <-result
 }
 

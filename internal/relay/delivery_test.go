@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // recordingStream is an overlay connection that records its acknowledgment and the EOF of its output.
@@ -107,5 +109,42 @@ func TestResetIsNotEOFOutsideLinux(t *testing.T) {
 	_, _ = io.Copy(io.Discard, receiver)
 	if err := <-result; err == nil || stream.isComplete.Load() {
 		t.Errorf("Pipe = %v is_complete=%t, expected an error and no EOF", err, stream.isComplete.Load())
+	}
+}
+
+// interruptedStream is an overlay connection that calls afterRead once it has yielded its only byte.
+type interruptedStream struct {
+	recordingStream
+	afterRead func()
+}
+
+func (*interruptedStream) Watch(func(*transport.Batch, bool)) {}
+
+func (s *interruptedStream) TryRead(*transport.Batch, []byte) (int, error) {
+	s.afterRead()
+	return 1, nil
+}
+
+func TestDataBetweenReadAndWriteIsNotAcknowledged(t *testing.T) {
+	socket, socketPeer := net.Pipe()
+	defer socketPeer.Close()
+	stream, checked := new(interruptedStream), make(chan struct{})
+	p := newPipe(stream, socket)
+	stream.afterRead = func() {
+		go func() {
+			defer close(checked)
+			p.second.acknowledgeIfDelivered()
+		}()
+		select {
+		case <-checked:
+		case <-time.After(watchDelay):
+		}
+	}
+	p.first.input.tryHandle = nil
+	p.first.input.watch(func() {})
+	p.first.input.readBatch(nil)
+	defer p.first.input.buffer.release()
+	if <-checked; stream.isAcknowledged.Load() {
+		t.Error("the pipe has acknowledged a byte that it has not written")
 	}
 }

@@ -166,7 +166,8 @@ type endpoint struct {
 	// isComplete is set once every byte for conn has been written to it, which was at completedAt.
 	isComplete  atomic.Bool
 	completedAt time.Time
-	// hasUnwrittenData is set during each write, and stays set if that fails. isFinQueued is set once CloseWrite has succeeded.
+	// hasUnwrittenData is set during each write, from the read on if the other connection is an acknowledger,
+	// and stays set if the write fails. isFinQueued is set once CloseWrite has succeeded.
 	hasUnwrittenData, isFinQueued atomic.Bool
 	// writtenSize counts the bytes that conn has taken since its creation.
 	writtenSize atomic.Uint64
@@ -193,6 +194,9 @@ type endpoint struct {
 func (e *endpoint) attach(owner *pipe, conn net.Conn, other *endpoint) {
 	e.pipe, e.conn, e.other = owner, conn, other
 	e.input.conn, e.input.buffer.isStream = conn, true
+	if _, isManual := conn.(acknowledger); isManual {
+		e.input.hasData = &other.hasUnwrittenData
+	}
 	e.input.tryHandle = e.tryCopyInput
 	e.input.handle = func(data []byte, err error) (isDone bool) {
 		if e.copyError == nil {

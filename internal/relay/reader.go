@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -37,6 +38,9 @@ type reader struct {
 	handle func(data []byte, err error) (isDone bool)
 	// tryHandle, if set, gets data first, and never blocks. Unless isHandled, handle then gets rest.
 	tryHandle func(batch *transport.Batch, data []byte) (rest []byte, isHandled bool)
+	// hasData, if set, becomes true with each read that yields data. readMutex makes that atomic if the read does not block.
+	hasData   *atomic.Bool
+	readMutex sync.Mutex
 	state     atomic.Int32
 	// socketWatch is set if the process's poller watches conn.
 	socketWatch *socketWatch
@@ -111,11 +115,23 @@ func (r *reader) run(pending *readResult) {
 	}
 }
 
+func (r *reader) readData(batch *transport.Batch) ([]byte, error) {
+	if r.hasData != nil && r.buffer.isNonBlocking {
+		r.readMutex.Lock()
+		defer r.readMutex.Unlock()
+	}
+	data, err := r.buffer.read(batch, r.conn)
+	if r.hasData != nil && len(data) > 0 {
+		r.hasData.Store(true)
+	}
+	return data, err
+}
+
 // readBatch reads until the reader is idle, there is input for handle, or batch is due for a flush.
 func (r *reader) readBatch(batch *transport.Batch) (pending *readResult, isIdle bool) {
 	for range maxBatchedReads {
 		r.state.Store(readerBusy)
-		data, err := r.buffer.read(batch, r.conn)
+		data, err := r.readData(batch)
 		if errors.Is(err, syscall.EAGAIN) {
 			if r.state.CompareAndSwap(readerBusy, readerIdle) {
 				return nil, true
