@@ -35,8 +35,12 @@ type View struct {
 // the cached view, Services returns that view.
 func (c *Client) Services(ctx context.Context) (View, error) {
 	var list *client.ServiceList
+	lookUp := c.machine.Lookup
+	if sdkhook.IsLinearizable(ctx) {
+		lookUp = c.machine.LookupLinearizable
+	}
 	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
-		return c.machine.Lookup(now, func(view *client.ServiceList, err error) {
+		return lookUp(now, func(view *client.ServiceList, err error) {
 			list = view
 			c.refreshUnreadViews(view)
 			done(err)

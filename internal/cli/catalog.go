@@ -72,11 +72,11 @@ func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, u
 	})
 }
 
-// fetchTable asks a controller for the services. It logs no problems with them, which is left to a watch.
+// fetchTable asks for the services with every acknowledged grant. It logs no problems with them, which is left to a watch.
 func fetchTable(ctx context.Context, overlay *sdk.Client, held signedTable, timeout time.Duration) (signedTable, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	view, err := overlay.Services(ctx)
+	view, err := overlay.Services(sdkhook.WithLinearizable(ctx))
 	if err != nil {
 		return signedTable{}, err
 	}

@@ -148,6 +148,11 @@ func (m *Machine) Lookup(now clock.Instant, done func(*ServiceList, error)) Canc
 	return m.session.Lookup(now, done)
 }
 
+// LookupLinearizable is as in session.Session.
+func (m *Machine) LookupLinearizable(now clock.Instant, done func(*ServiceList, error)) Cancel {
+	return m.session.LookupLinearizable(now, done)
+}
+
 // Watch is as in session.Session.
 func (m *Machine) Watch(now clock.Instant, notify func(*ServiceList)) (stop func()) {
 	return m.session.Watch(now, notify)

@@ -10,4 +10,13 @@
 
 **Test.** `TestServeSOCKS5`.
 
-**Cost.** One lookup for each request to an unknown host, which delays its refusal by up to 2 s without a controller. A lookup is a local read, so a controller that is behind can still miss the grant.
+**Cost.** One lookup for each request to an unknown host, which delays its refusal by up to 2 s without a controller.
+
+## A controller that is behind
+
+That lookup was a local read, so a controller without the grant could still answer it. A model found this by comparing the journal with the guarantees.
+
+The request now has the field `linearizable`. The ingress first reads the index, as it does to confirm a denial, and relays no list below it. Without quorum any list is accepted, as before. An older router ignores the field.
+Making every lookup linearizable was rejected: each device's login and each watch would then depend on the leader.
+
+`TestLinearizableLookupHasGrantThatControllerLacks` missed the grant in two of its three rounds without the field. It costs each request for an unknown host one ReadIndex round, which concurrent requests share.

@@ -20,9 +20,11 @@ type view struct {
 	signed, partial *ServiceList
 	// announcedIndex is the greatest index at which a router said that some view changed.
 	announcedIndex uint64
-	retry          reconcile.Retry
-	waiting        reconcile.WaitList
-	watchers       []*func(*ServiceList)
+	// linearizableCount counts the calls of LookupLinearizable that wait.
+	linearizableCount int
+	retry             reconcile.Retry
+	waiting           reconcile.WaitList
+	watchers          []*func(*ServiceList)
 }
 
 // Lookup ends with a list that a controller has confirmed since now, or with
@@ -30,6 +32,15 @@ type view struct {
 func (s *Session) Lookup(now clock.Instant, done func(*ServiceList, error)) reconcile.Cancel {
 	explain := func(cause error) error { return s.ExplainCancellation(cause, s.view.retry.Err) }
 	return s.view.waiting.Add(s.Loop, now, explain, func(err error) { done(s.view.held, err) })
+}
+
+// LookupLinearizable is Lookup for a list that, with quorum, has every write which was acknowledged before now.
+func (s *Session) LookupLinearizable(now clock.Instant, done func(*ServiceList, error)) reconcile.Cancel {
+	s.view.linearizableCount++
+	return s.Lookup(now, func(list *ServiceList, err error) {
+		s.view.linearizableCount--
+		done(list, err)
+	})
 }
 
 // Watch calls notify with the list, and again whenever its content changes or gains a statement, until stop is called.
@@ -68,6 +79,7 @@ func (v *view) reconcile(s *Session, now clock.Instant) {
 	serial := s.serial
 	covered, requestedAt := slices.Clone(v.waiting), now
 	lookup := &wirev1.LookupRequest{Token: s.token, MinIndex: max(held.Index, base.Index), Digest: held.digest, Position: base.position}
+	lookup.Linearizable = v.linearizableCount > 0
 	if !isForeground {
 		lookup.MinIndex = max(lookup.MinIndex, v.announcedIndex)
 	}

@@ -45,6 +45,8 @@ type Call struct {
 	Need Need
 	// MinIndex prefers the controllers that have reached it.
 	MinIndex uint64
+	// IsLinearizable reads the index first, and accepts no answer below it. Without quorum it has no effect.
+	IsLinearizable bool
 	// IsAwaited says that frames wait for the answer. The request overtakes background work,
 	// and goes first to the leader. A denial among its verdicts is confirmed as that of a dial is.
 	IsAwaited bool
@@ -101,6 +103,11 @@ func (p *Pool) Call(now clock.Instant, request Call) {
 	p.retryBudget = min(p.retryBudget+retryRatio, maxRetryBudget)
 	if size := p.pendingSizes[keyPrefix]; request.Device != nil && size > maxKeySize {
 		started.refuse(now, "the identity has too many unanswered requests at this router: size=%d limit=%d", size, maxKeySize)
+	} else if request.IsLinearizable {
+		p.reader.readIndex(now, func(now clock.Instant, result readResult) {
+			started.readIndex = result.index
+			started.start(now)
+		})
 	} else {
 		started.start(now)
 	}

@@ -34,6 +34,7 @@ func (d *Device) relayViewLookup(now clock.Instant, requestID uint64, request *w
 		relayed.Token, relayed.TokenHash = "", tokenHash[:]
 	}
 	call := newLookupCall(relayed)
+	call.IsLinearizable = request.Linearizable
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
 		// A controller of v0.4.1 finds the token missing.
 		lacksToken := reply.GetLookup().GetNeedsToken() || apierror.Code(reply.GetError().GetCode()) == apierror.Unauthenticated

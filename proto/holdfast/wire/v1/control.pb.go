@@ -4206,6 +4206,8 @@ type LookupRequest struct {
 	Position *ViewPosition `protobuf:"bytes,130,opt,name=position,proto3" json:"position,omitempty"`
 	// The token's SHA-256, which a router sends in its place once a page has answered a lookup with it.
 	TokenHash []byte `protobuf:"bytes,131,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	// With quorum, the ingress relays only a view that has every write which was acknowledged before the request. Routers before v0.5.0 ignore it.
+	Linearizable bool `protobuf:"varint,150,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	// Asks for the directory in place of the view. It needs no token.
 	Directory bool `protobuf:"varint,5,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Routers that the directory should list by name, beside the best ones.
@@ -4286,6 +4288,13 @@ func (x *LookupRequest) GetTokenHash() []byte {
 		return x.TokenHash
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
 }
 
 func (x *LookupRequest) GetDirectory() bool {
@@ -6894,7 +6903,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tmin_index\x18P \x01(\x04R\bminIndex\"u\n" +
 	"\tKeysReply\x12,\n" +
 	"\x04time\x18\x01 \x01(\v2\x18.holdfast.wire.v1.SignedR\x04time\x12:\n" +
-	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xc8\x02\n" +
+	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xed\x02\n" +
 	"\rLookupRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
@@ -6902,7 +6911,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12;\n" +
 	"\bposition\x18\x82\x01 \x01(\v2\x1e.holdfast.wire.v1.ViewPositionR\bposition\x12\x1e\n" +
 	"\n" +
-	"token_hash\x18\x83\x01 \x01(\fR\ttokenHash\x12\x1c\n" +
+	"token_hash\x18\x83\x01 \x01(\fR\ttokenHash\x12#\n" +
+	"\flinearizable\x18\x96\x01 \x01(\bR\flinearizable\x12\x1c\n" +
 	"\tdirectory\x18\x05 \x01(\bR\tdirectory\x12\x18\n" +
 	"\arouters\x18\x06 \x03(\tR\arouters\x12%\n" +
 	"\x0esource_address\x18i \x01(\tR\rsourceAddress\"\xcd\x01\n" +

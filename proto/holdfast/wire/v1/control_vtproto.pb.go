@@ -1517,6 +1517,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.Token = m.Token
 	r.MinIndex = m.MinIndex
 	r.Position = m.Position.CloneVT()
+	r.Linearizable = m.Linearizable
 	r.Directory = m.Directory
 	r.SourceAddress = m.SourceAddress
 	if rhs := m.Digest; rhs != nil {
@@ -5136,6 +5137,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if string(this.TokenHash) != string(that.TokenHash) {
+		return false
+	}
+	if this.Linearizable != that.Linearizable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -10624,6 +10628,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Linearizable {
+		i--
+		if m.Linearizable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.TokenHash) > 0 {
 		i -= len(m.TokenHash)
 		copy(dAtA[i:], m.TokenHash)
@@ -14788,6 +14804,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	l = len(m.TokenHash)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Linearizable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -25823,6 +25842,26 @@ func (m *LookupRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.TokenHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Linearizable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Linearizable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
