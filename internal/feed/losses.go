@@ -39,6 +39,17 @@ func (l *losses) encode() *wirev1.FeedLosses {
 	}
 }
 
+// MergeLosses returns a superset of messages, or nil if they name nothing. Each may be nil.
+func MergeLosses(messages ...*wirev1.FeedLosses) *wirev1.FeedLosses {
+	var merged losses
+	for _, message := range messages {
+		if message != nil {
+			merged.addMessage(message)
+		}
+	}
+	return merged.encode()
+}
+
 // namesSubject reports whether l names an identity, the service or a router of access.
 func (l *losses) namesSubject(access *policy.Access) bool {
 	namesParty := l.identities.contains(uint32(access.Client.ID)) || l.identities.contains(uint32(access.Host.ID))

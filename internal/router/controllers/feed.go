@@ -78,8 +78,16 @@ func (f *Feed) handleNotice(now clock.Instant, session *Session, notice *wirev1.
 		session.feedHead = head
 	}
 	f.heardIndex = max(f.heardIndex, head.Index)
+	f.saveLosses(notice.Losses)
 	f.update(now, session.id, func() error { return f.ReceiveNotice(now, notice) })
 	f.fetchPage(now)
+}
+
+// saveLosses must precede their addition to the replica. lost may be nil.
+func (f *Feed) saveLosses(lost *wirev1.FeedLosses) {
+	if lost.GetIndex() > f.Index() {
+		f.pool.feedFile.addLosses(lost)
+	}
 }
 
 // learnFromReply precedes the handler of reply, so that the replica knows whatever has decided it.

@@ -15,11 +15,16 @@ import (
 
 const (
 	feedFileName = "router-feed"
+	// lossFileSuffix gives the name of the file that names the losses which the saved replica lacks.
+	lossFileSuffix = "-losses"
+	// lossSaveInterval is the least time between two writes of that file.
+	lossSaveInterval = 100 * time.Millisecond
 	// feedSaveByteRate bounds the bytes a second that edits write to disk. A restart fetches what the file lacks.
 	feedSaveByteRate = 8 << 10
 )
 
 // feedFile saves a router's replica. It is apart from the state file, because it may be large and seldom changes.
+// A loss is saved at once, by its name only, so that a start after a crash suspects what the saved replica still allows.
 // The lock that is given to saveChanges guards its fields.
 type feedFile struct {
 	// path is empty if nothing is saved.
@@ -29,10 +34,14 @@ type feedFile struct {
 	isChanged bool
 	// saveSoon asks for a write within feedSaveByteRate, and saveNow for one whatever the rate.
 	saveSoon, saveNow chan struct{}
+	// unsavedLosses follow the last capture, and capturedLosses are part of one that is not yet on disk. Either may be nil.
+	unsavedLosses, capturedLosses *wirev1.FeedLosses
+	// saveLossesNow asks for a write of both.
+	saveLossesNow chan struct{}
 }
 
 func newFeedFile(clusterID string) *feedFile {
-	file := &feedFile{clusterID: clusterID, saveSoon: make(chan struct{}, 1), saveNow: make(chan struct{}, 1)}
+	file := &feedFile{clusterID: clusterID, saveSoon: make(chan struct{}, 1), saveNow: make(chan struct{}, 1), saveLossesNow: make(chan struct{}, 1)}
 	file.setContent(nil)
 	return file
 }
@@ -43,18 +52,59 @@ func (f *feedFile) setContent(saved *wirev1.SavedFeed) {
 
 // load refuses a file that it cannot use, because that may hold a revocation which no reachable controller has.
 func (f *feedFile) load() error {
-	saved := new(wirev1.SavedFeed)
-	switch err := readMessageFile(f.path, saved); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
+	saved, feedErr := f.read(f.path)
+	lost, lossErr := f.read(f.path + lossFileSuffix)
+	if err := errors.Join(feedErr, lossErr); err != nil {
 		return err
-	case saved.FormatVersion != feed.FormatVersion:
-		return fmt.Errorf("%s has format version %d, and this release reads version %d", f.path, saved.FormatVersion, feed.FormatVersion)
-	case saved.ClusterId == f.clusterID:
-		f.setContent(saved)
 	}
+	if lost.GetLosses().GetIndex() > saved.GetPage().GetHead().GetIndex() {
+		f.unsavedLosses = lost.Losses
+		saved = &wirev1.SavedFeed{Page: saved.GetPage(), Losses: feed.MergeLosses(saved.GetLosses(), lost.Losses)}
+	}
+	f.setContent(saved)
 	return nil
+}
+
+// read returns nil if the file at path is absent, or of another cluster.
+func (f *feedFile) read(path string) (*wirev1.SavedFeed, error) {
+	saved := new(wirev1.SavedFeed)
+	switch err := readMessageFile(path, saved); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case saved.FormatVersion != feed.FormatVersion:
+		return nil, fmt.Errorf("%s has format version %d, and this release reads version %d", path, saved.FormatVersion, feed.FormatVersion)
+	case saved.ClusterId != f.clusterID:
+		return nil, nil
+	}
+	return saved, nil
+}
+
+// addLosses has lost saved at once.
+func (f *feedFile) addLosses(lost *wirev1.FeedLosses) {
+	if f.path != "" {
+		f.unsavedLosses = feed.MergeLosses(f.unsavedLosses, lost)
+		signalSave(f.saveLossesNow)
+	}
+}
+
+// saveLosses is as StateStore.SaveChanges. It writes nothing while the saved replica has every loss.
+func (f *feedFile) saveLosses(ctx context.Context, lock sync.Locker, logger *slog.Logger) {
+	for hasEnded := false; !hasEnded; {
+		hasEnded = waitForSave(ctx, f.saveLossesNow, saveInterval)
+		lock.Lock()
+		lost := feed.MergeLosses(f.capturedLosses, f.unsavedLosses)
+		lock.Unlock()
+		if lost == nil {
+			continue
+		}
+		content, _ := (&wirev1.SavedFeed{FormatVersion: feed.FormatVersion, ClusterId: f.clusterID, Losses: lost}).MarshalVT() // The generated encoder has no failure case.
+		if err := writeMessageFile(f.path+lossFileSuffix, content); err != nil {
+			logger.Warn("the losses of the policy feed are not saved", "error", err)
+		}
+		waitForSave(ctx, nil, lossSaveInterval)
+	}
 }
 
 // markChanged has the replica saved when feedSaveByteRate allows it, or up to saveInterval later unless it hasLoss.
@@ -92,15 +142,18 @@ func (f *feedFile) save(lock sync.Locker) (size int, err error) {
 		return 0, nil
 	}
 	build := f.capture()
-	f.isChanged = false
+	f.isChanged, f.capturedLosses, f.unsavedLosses = false, feed.MergeLosses(f.capturedLosses, f.unsavedLosses), nil
 	lock.Unlock()
 	saved := build()
 	saved.ClusterId = f.clusterID
 	content, _ := saved.MarshalVT() // The generated encoder has no failure case.
-	if err = writeMessageFile(f.path, content); err != nil {
-		lock.Lock()
+	err = writeMessageFile(f.path, content)
+	lock.Lock()
+	defer lock.Unlock()
+	if err != nil {
 		f.isChanged = true
-		lock.Unlock()
+	} else {
+		f.capturedLosses = nil
 	}
 	return len(content), err
 }

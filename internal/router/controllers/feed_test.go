@@ -1,9 +1,11 @@
 package controllers
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,6 +50,38 @@ func TestFeedSurvivesRestart(t *testing.T) {
 	}
 	if isDeniedAfterRestart(Access{Service: 1}) {
 		t.Error("a router without its state uses a saved feed")
+	}
+}
+
+// The replica's own file waits for feedSaveByteRate, which for a large one takes minutes.
+func TestLossSurvivesCrashBeforeFeedIsSaved(t *testing.T) {
+	w, directory, source := newWorld(t), t.TempDir(), newSourceAt(10)
+	w.pool.path, w.pool.feedFile.path = filepath.Join(directory, stateFileName), filepath.Join(directory, feedFileName)
+	w.controllers[0].status.Feed = source.NewNotice(0, 1000)
+	w.runFor(time.Second)
+	saveState(w.pool.StateStore)
+	edit := source.Log.StartEdit(persistent.NewOwner(), 11, 0)
+	edit.PutRecord(&wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 2, IsDeleted: true})
+	source.Index = 11
+	w.controllers[0].status.Index, w.controllers[0].status.Feed = 11, source.NewNotice(10, 1000)
+	w.runFor(time.Second)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	w.pool.feedFile.saveLosses(ended, new(sync.Mutex), w.pool.Logger)
+	restart := func() *Pool {
+		state, err := LoadStateStore(directory, &pki.Credentials{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return NewPool(w.now, &w.Environment, state, w)
+	}
+	restarted := restart()
+	if denial, isDenied := restarted.FindDenial(Access{Service: 2}, 10); restarted.Feed.Index() != 10 || !isDenied || !denial.IsSuspected {
+		t.Errorf("index=%d denial=%+v, expected the replica of index=10 to suspect the deleted service", restarted.Feed.Index(), denial)
+	}
+	saveState(w.pool.StateStore)
+	if _, isDenied := restart().FindDefiniteDenial(Access{Service: 2}, 10); !isDenied {
+		t.Error("the saved replica does not deny the deleted service")
 	}
 }
 

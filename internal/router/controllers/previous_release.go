@@ -12,7 +12,9 @@ import (
 
 func (f *Feed) suspectChanges(now clock.Instant, changes *wirev1.Changes) {
 	f.update(now, 0, func() error {
-		f.AddLosses(feed.ConvertChanges(changes))
+		lost := feed.ConvertChanges(changes)
+		f.saveLosses(lost)
+		f.AddLosses(lost)
 		return nil
 	})
 }

@@ -52,7 +52,8 @@ func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore
 	store.feedFile.path = filepath.Join(directory, feedFileName)
 	switch err := readMessageFile(store.path, saved); {
 	case errors.Is(err, fs.ErrNotExist):
-		return store, os.MkdirAll(directory, 0o700)
+		// The next write of the feed replaces its file, but only a loss would replace this one.
+		return store, errors.Join(os.MkdirAll(directory, 0o700), os.RemoveAll(store.feedFile.path+lossFileSuffix))
 	case err != nil:
 		return nil, err
 	case saved.FormatVersion != stateFormatVersion:
@@ -81,6 +82,7 @@ func (s *StateStore) SaveChanges(ctx context.Context, lock sync.Locker, logger *
 	var feedSaver sync.WaitGroup
 	defer feedSaver.Wait()
 	feedSaver.Go(func() { s.feedFile.saveChanges(ctx, lock, logger) })
+	feedSaver.Go(func() { s.feedFile.saveLosses(ctx, lock, logger) })
 	for hasEnded := false; !hasEnded; {
 		hasEnded = waitForSave(ctx, s.saveNow, saveInterval)
 		lock.Lock()
@@ -108,6 +110,15 @@ func (s *StateStore) Backlog() *wirev1.CircuitReport { return s.state.Backlog }
 // SetBacklog saves what the next start must report for the access log, and takes ownership of it.
 func (s *StateStore) SetBacklog(backlog *wirev1.CircuitReport) {
 	s.state.Backlog = backlog
+	s.requestSave()
+}
+
+// EgressRefusals returns the last argument of SetEgressRefusals, also from an earlier start. It must not be modified.
+func (s *StateStore) EgressRefusals() []*wirev1.SavedRefusal { return s.state.EgressRefusals }
+
+// SetEgressRefusals saves the refusals that the replica does not explain yet, and takes ownership of them.
+func (s *StateStore) SetEgressRefusals(refusals []*wirev1.SavedRefusal) {
+	s.state.EgressRefusals = refusals
 	s.requestSave()
 }
 

@@ -51,6 +51,8 @@ type Ingress struct {
 	lossTimer     clock.Timer
 	enforcedIndex uint64
 	refusals      *fairtable.Table[ids.Identity, refusalKey, refusal]
+	// hasNewRefusal says that refusals has gained one since saveRefusals.
+	hasNewRefusal bool
 
 	// transitCounts holds the number of circuits whose path crosses each transit router.
 	transitCounts map[ids.Router]int
@@ -81,6 +83,8 @@ func New(now clock.Instant, router *machine.Environment, pool *controllers.Pool,
 	t.pool.RunAtHeartbeat(t.listOutdatedServices)
 	t.pool.RunAtHeartbeat(t.moveDrainingCircuits)
 	t.pool.RunAtHeartbeat(shared.closeTimes.dropExpired)
+	t.restoreRefusals(now)
+	t.pool.RunAtHeartbeat(t.saveRefusals)
 	t.RunPeriodically(now, sweepInterval, t.sweep)
 	return t
 }

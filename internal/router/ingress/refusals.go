@@ -5,6 +5,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // An egress or the owner may close a circuit for a loss that the replica lacks. No feed comes
@@ -29,6 +30,36 @@ func (c *circuit) recordRefusal(now clock.Instant, denial controllers.Denial) {
 	t, key := c.client.ingress, refusalKey{c.client.getParty(), c.listener.binding}
 	if known, _ := t.refusals.Get(key); denial.Index > max(known.Index, t.pool.Feed.Index()) {
 		t.refusals.Add(c.client.identity, key, refusal{denial, now.Add(protocol.KeySetLifetime)})
+		t.hasNewRefusal = true
+	}
+}
+
+// saveRefusals runs at each heartbeat. By then the replica has explained most refusals, which therefore cause no write.
+func (t *Ingress) saveRefusals(now clock.Instant) {
+	savedCount := len(t.pool.EgressRefusals())
+	if !t.hasNewRefusal && savedCount == t.refusals.Len() {
+		return
+	}
+	t.hasNewRefusal = false
+	t.removeEndedRefusals(now)
+	var saved []*wirev1.SavedRefusal
+	for key, known := range t.refusals.All() {
+		saved = append(saved, &wirev1.SavedRefusal{
+			IdentityId: uint32(key.client.Identity), KeyPrefix: key.client.KeyPrefix, Binding: uint64(key.binding),
+			Index: known.Index, IsRouterDenial: known.IsRouterDenial, IsHostDenial: known.IsHostDenial,
+		})
+	}
+	if len(saved)+savedCount > 0 {
+		t.pool.SetEgressRefusals(saved)
+	}
+}
+
+// restoreRefusals takes those of an earlier start.
+func (t *Ingress) restoreRefusals(now clock.Instant) {
+	for _, saved := range t.pool.EgressRefusals() {
+		client := controllers.Party{Identity: ids.Identity(saved.IdentityId), KeyPrefix: saved.KeyPrefix}
+		denial := controllers.Denial{Index: saved.Index, IsRouterDenial: saved.IsRouterDenial, IsHostDenial: saved.IsHostDenial}
+		t.refusals.Add(client.Identity, refusalKey{client, ids.Binding(saved.Binding)}, refusal{denial, now.Add(protocol.KeySetLifetime)})
 	}
 }
 

@@ -47,11 +47,16 @@ func (c *Client) reviewSession(now clock.Instant) {
 	if deadlineMs := nowMs + protocol.DeviceKeepalive.Milliseconds(); c.isSigningKeyRemoved() && deadlineMs < s.expiryMs {
 		s.expiryMs, s.hasLostKey = deadlineMs, true
 	}
-	if nowMs != 0 && replica.Index() >= s.tokenIndex {
-		s.usableUntilMs = min(s.usableUntilMs, s.expiryMs, nowMs+token.ComputeMaxLifetime(replica.SessionTTL()).Milliseconds())
-	}
 	record, isValid := replica.FindRecord(c.identity)
 	s.isRequired = s.isRequired || record.RequiresSession
+	if nowMs != 0 && replica.Index() >= s.tokenIndex {
+		limitMs := nowMs + token.ComputeMaxLifetime(replica.SessionTTL()).Milliseconds()
+		if s.isRequired && s.expiryMs > limitMs {
+			// Only the token stands for the provider's word. The replica judges any other identity at each open.
+			limitMs = nowMs
+		}
+		s.usableUntilMs = min(s.usableUntilMs, s.expiryMs, limitMs)
+	}
 	if c.recordAttributeLoss(now); !isValid || c.lacksAttributeStatement() {
 		c.ingress.identityChecks.Add(c, now)
 	}

@@ -236,6 +236,19 @@ func TestSessionEndsWithItsCurrentToken(t *testing.T) {
 	}
 }
 
+func TestLoweredSessionTTLEndsLongerStaffSessionAtOnce(t *testing.T) {
+	for lifetime, expected := range map[time.Duration]bool{token.MaxSessionLifetime: false, time.Minute: true} {
+		f, claims := newFixture(t), newClaims(lifetime)
+		f.announceCluster(t)
+		claims.IsStaff = true
+		f.client.Present(f.now, issueToken(t, signingKey, claims))
+		f.announceEdit(t, newClusterRecord(time.Minute, signingKey))
+		if f.runFor(2 * reviewDelay); f.client.mayUseRouter() != expected {
+			t.Errorf("lifetime=%s: may_use_router=%t, expected %t", lifetime, !expected, expected)
+		}
+	}
+}
+
 func TestOnlyValidTokenOfTheConnectionGivesSession(t *testing.T) {
 	otherKey := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
 	for name, testCase := range map[string]struct {

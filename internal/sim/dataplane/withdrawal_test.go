@@ -352,3 +352,20 @@ func TestHostWithoutPermittedRouterResetsItsStreams(t *testing.T) {
 		})
 	}
 }
+
+// Only router 4 hears of the loss, and its statement reaches the host after a dial that follows the attribute's return.
+func TestKnownIssueLateStatementResetsStreamWithoutControllers(t *testing.T) {
+	s, o := newPresentingScript(t)
+	s.expectPresented(o, "finance", "staff")
+	s.runFor(2 * protocol.AuditInterval)
+	s.cut(s.listRouters(1, 2, 3), s.listProcesses(isController), false)
+	deliver := s.cut(s.listRouters(4), []*process{s.host.process}, true)
+	o.setAttributes(s.client, "staff")
+	s.runFor(1500 * time.Millisecond)
+	s.cut(s.listRouters(4), s.listProcesses(isController), false)
+	o.setAttributes(s.client, "finance", "staff")
+	opened := s.expectPresented(o, "finance", "staff")
+	deliver()
+	s.runFor(revocationBound)
+	s.expectFailure(!opened.isOpen(), "stream: error = %v, although its client had the attribute again when it dialed", opened.err)
+}

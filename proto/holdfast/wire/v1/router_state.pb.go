@@ -44,9 +44,10 @@ type RouterState struct {
 	// Likewise, the accesses that they have refused.
 	Refusals []*SavedDenial `protobuf:"bytes,80,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// Set only while no controller answers.
-	Cache         *SavedCache `protobuf:"bytes,81,opt,name=cache,proto3" json:"cache,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cache          *SavedCache     `protobuf:"bytes,81,opt,name=cache,proto3" json:"cache,omitempty"`
+	EgressRefusals []*SavedRefusal `protobuf:"bytes,82,rep,name=egress_refusals,json=egressRefusals,proto3" json:"egress_refusals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RouterState) Reset() {
@@ -170,6 +171,99 @@ func (x *RouterState) GetCache() *SavedCache {
 	return nil
 }
 
+func (x *RouterState) GetEgressRefusals() []*SavedRefusal {
+	if x != nil {
+		return x.EgressRefusals
+	}
+	return nil
+}
+
+// SavedRefusal says that an egress or an owner has denied a client one listener at index, which the ingress's replica has not reached.
+type SavedRefusal struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	KeyPrefix  uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	Binding    uint64                 `protobuf:"fixed64,3,opt,name=binding,proto3" json:"binding,omitempty"`
+	Index      uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// Only the use of a router was denied, or only the host.
+	IsRouterDenial bool `protobuf:"varint,5,opt,name=is_router_denial,json=isRouterDenial,proto3" json:"is_router_denial,omitempty"`
+	IsHostDenial   bool `protobuf:"varint,6,opt,name=is_host_denial,json=isHostDenial,proto3" json:"is_host_denial,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SavedRefusal) Reset() {
+	*x = SavedRefusal{}
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRefusal) ProtoMessage() {}
+
+func (x *SavedRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRefusal.ProtoReflect.Descriptor instead.
+func (*SavedRefusal) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SavedRefusal) GetIdentityId() uint32 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *SavedRefusal) GetKeyPrefix() uint64 {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return 0
+}
+
+func (x *SavedRefusal) GetBinding() uint64 {
+	if x != nil {
+		return x.Binding
+	}
+	return 0
+}
+
+func (x *SavedRefusal) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SavedRefusal) GetIsRouterDenial() bool {
+	if x != nil {
+		return x.IsRouterDenial
+	}
+	return false
+}
+
+func (x *SavedRefusal) GetIsHostDenial() bool {
+	if x != nil {
+		return x.IsHostDenial
+	}
+	return false
+}
+
 // SavedCache is what a router needs to go on serving without a controller after a restart within one boot.
 type SavedCache struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -196,7 +290,7 @@ type SavedCache struct {
 
 func (x *SavedCache) Reset() {
 	*x = SavedCache{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +302,7 @@ func (x *SavedCache) String() string {
 func (*SavedCache) ProtoMessage() {}
 
 func (x *SavedCache) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +315,7 @@ func (x *SavedCache) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCache.ProtoReflect.Descriptor instead.
 func (*SavedCache) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SavedCache) GetBootId() string {
@@ -327,7 +421,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +433,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +446,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SavedBlock) GetBlock() *RelayedBlock {
@@ -388,7 +482,7 @@ type SavedTicket struct {
 
 func (x *SavedTicket) Reset() {
 	*x = SavedTicket{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +494,7 @@ func (x *SavedTicket) String() string {
 func (*SavedTicket) ProtoMessage() {}
 
 func (x *SavedTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +507,7 @@ func (x *SavedTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTicket.ProtoReflect.Descriptor instead.
 func (*SavedTicket) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SavedTicket) GetTicket() *Ticket {
@@ -448,7 +542,7 @@ type SavedListener struct {
 
 func (x *SavedListener) Reset() {
 	*x = SavedListener{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +554,7 @@ func (x *SavedListener) String() string {
 func (*SavedListener) ProtoMessage() {}
 
 func (x *SavedListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +567,7 @@ func (x *SavedListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedListener.ProtoReflect.Descriptor instead.
 func (*SavedListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SavedListener) GetListener() *TicketListener {
@@ -509,7 +603,7 @@ type SavedGrant struct {
 
 func (x *SavedGrant) Reset() {
 	*x = SavedGrant{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +615,7 @@ func (x *SavedGrant) String() string {
 func (*SavedGrant) ProtoMessage() {}
 
 func (x *SavedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +628,7 @@ func (x *SavedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedGrant.ProtoReflect.Descriptor instead.
 func (*SavedGrant) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SavedGrant) GetHostId() uint32 {
@@ -569,7 +663,7 @@ type SavedDenial struct {
 
 func (x *SavedDenial) Reset() {
 	*x = SavedDenial{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +675,7 @@ func (x *SavedDenial) String() string {
 func (*SavedDenial) ProtoMessage() {}
 
 func (x *SavedDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +688,7 @@ func (x *SavedDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDenial.ProtoReflect.Descriptor instead.
 func (*SavedDenial) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedDenial) GetIndex() uint64 {
@@ -615,7 +709,7 @@ var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a!holdfast/wire/v1/checkpoint.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xb4\x05\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a!holdfast/wire/v1/checkpoint.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xfd\x05\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -630,7 +724,17 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
 	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\x122\n" +
-	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\x83\x05\n" +
+	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\x12G\n" +
+	"\x0fegress_refusals\x18R \x03(\v2\x1e.holdfast.wire.v1.SavedRefusalR\x0eegressRefusals\"\xce\x01\n" +
+	"\fSavedRefusal\x12\x1f\n" +
+	"\videntity_id\x18\x01 \x01(\rR\n" +
+	"identityId\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12\x18\n" +
+	"\abinding\x18\x03 \x01(\x06R\abinding\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12(\n" +
+	"\x10is_router_denial\x18\x05 \x01(\bR\x0eisRouterDenial\x12$\n" +
+	"\x0eis_host_denial\x18\x06 \x01(\bR\fisHostDenial\"\x83\x05\n" +
 	"\n" +
 	"SavedCache\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12 \n" +
@@ -685,56 +789,58 @@ func file_holdfast_wire_v1_router_state_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_router_state_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_holdfast_wire_v1_router_state_proto_goTypes = []any{
 	(*RouterState)(nil),       // 0: holdfast.wire.v1.RouterState
-	(*SavedCache)(nil),        // 1: holdfast.wire.v1.SavedCache
-	(*SavedBlock)(nil),        // 2: holdfast.wire.v1.SavedBlock
-	(*SavedTicket)(nil),       // 3: holdfast.wire.v1.SavedTicket
-	(*SavedListener)(nil),     // 4: holdfast.wire.v1.SavedListener
-	(*SavedGrant)(nil),        // 5: holdfast.wire.v1.SavedGrant
-	(*SavedDenial)(nil),       // 6: holdfast.wire.v1.SavedDenial
-	(*ClusterEpoch)(nil),      // 7: holdfast.wire.v1.ClusterEpoch
-	(*RouterConfig)(nil),      // 8: holdfast.wire.v1.RouterConfig
-	(*DiskCounter)(nil),       // 9: holdfast.wire.v1.DiskCounter
-	(*CircuitReport)(nil),     // 10: holdfast.wire.v1.CircuitReport
-	(*RouteEntry)(nil),        // 11: holdfast.wire.v1.RouteEntry
-	(*HostingCheckpoint)(nil), // 12: holdfast.wire.v1.HostingCheckpoint
-	(*IdentityRecords)(nil),   // 13: holdfast.wire.v1.IdentityRecords
-	(*FeedLease)(nil),         // 14: holdfast.wire.v1.FeedLease
-	(*RelayedBlock)(nil),      // 15: holdfast.wire.v1.RelayedBlock
-	(*Ticket)(nil),            // 16: holdfast.wire.v1.Ticket
-	(*TicketListener)(nil),    // 17: holdfast.wire.v1.TicketListener
-	(*BindReply)(nil),         // 18: holdfast.wire.v1.BindReply
-	(*Denial)(nil),            // 19: holdfast.wire.v1.Denial
+	(*SavedRefusal)(nil),      // 1: holdfast.wire.v1.SavedRefusal
+	(*SavedCache)(nil),        // 2: holdfast.wire.v1.SavedCache
+	(*SavedBlock)(nil),        // 3: holdfast.wire.v1.SavedBlock
+	(*SavedTicket)(nil),       // 4: holdfast.wire.v1.SavedTicket
+	(*SavedListener)(nil),     // 5: holdfast.wire.v1.SavedListener
+	(*SavedGrant)(nil),        // 6: holdfast.wire.v1.SavedGrant
+	(*SavedDenial)(nil),       // 7: holdfast.wire.v1.SavedDenial
+	(*ClusterEpoch)(nil),      // 8: holdfast.wire.v1.ClusterEpoch
+	(*RouterConfig)(nil),      // 9: holdfast.wire.v1.RouterConfig
+	(*DiskCounter)(nil),       // 10: holdfast.wire.v1.DiskCounter
+	(*CircuitReport)(nil),     // 11: holdfast.wire.v1.CircuitReport
+	(*RouteEntry)(nil),        // 12: holdfast.wire.v1.RouteEntry
+	(*HostingCheckpoint)(nil), // 13: holdfast.wire.v1.HostingCheckpoint
+	(*IdentityRecords)(nil),   // 14: holdfast.wire.v1.IdentityRecords
+	(*FeedLease)(nil),         // 15: holdfast.wire.v1.FeedLease
+	(*RelayedBlock)(nil),      // 16: holdfast.wire.v1.RelayedBlock
+	(*Ticket)(nil),            // 17: holdfast.wire.v1.Ticket
+	(*TicketListener)(nil),    // 18: holdfast.wire.v1.TicketListener
+	(*BindReply)(nil),         // 19: holdfast.wire.v1.BindReply
+	(*Denial)(nil),            // 20: holdfast.wire.v1.Denial
 }
 var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
-	7,  // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	8,  // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
-	9,  // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
-	7,  // 3: holdfast.wire.v1.RouterState.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
-	10, // 4: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
-	6,  // 5: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
-	6,  // 6: holdfast.wire.v1.RouterState.refusals:type_name -> holdfast.wire.v1.SavedDenial
-	1,  // 7: holdfast.wire.v1.RouterState.cache:type_name -> holdfast.wire.v1.SavedCache
-	2,  // 8: holdfast.wire.v1.SavedCache.blocks:type_name -> holdfast.wire.v1.SavedBlock
-	3,  // 9: holdfast.wire.v1.SavedCache.tickets:type_name -> holdfast.wire.v1.SavedTicket
-	11, // 10: holdfast.wire.v1.SavedCache.routes:type_name -> holdfast.wire.v1.RouteEntry
-	5,  // 11: holdfast.wire.v1.SavedCache.grants:type_name -> holdfast.wire.v1.SavedGrant
-	12, // 12: holdfast.wire.v1.SavedCache.hosting:type_name -> holdfast.wire.v1.HostingCheckpoint
-	13, // 13: holdfast.wire.v1.SavedCache.identities:type_name -> holdfast.wire.v1.IdentityRecords
-	14, // 14: holdfast.wire.v1.SavedCache.feed_lease:type_name -> holdfast.wire.v1.FeedLease
-	15, // 15: holdfast.wire.v1.SavedBlock.block:type_name -> holdfast.wire.v1.RelayedBlock
-	16, // 16: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
-	4,  // 17: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
-	17, // 18: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
-	18, // 19: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
-	19, // 20: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	8,  // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	9,  // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
+	10, // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
+	8,  // 3: holdfast.wire.v1.RouterState.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
+	11, // 4: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
+	7,  // 5: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
+	7,  // 6: holdfast.wire.v1.RouterState.refusals:type_name -> holdfast.wire.v1.SavedDenial
+	2,  // 7: holdfast.wire.v1.RouterState.cache:type_name -> holdfast.wire.v1.SavedCache
+	1,  // 8: holdfast.wire.v1.RouterState.egress_refusals:type_name -> holdfast.wire.v1.SavedRefusal
+	3,  // 9: holdfast.wire.v1.SavedCache.blocks:type_name -> holdfast.wire.v1.SavedBlock
+	4,  // 10: holdfast.wire.v1.SavedCache.tickets:type_name -> holdfast.wire.v1.SavedTicket
+	12, // 11: holdfast.wire.v1.SavedCache.routes:type_name -> holdfast.wire.v1.RouteEntry
+	6,  // 12: holdfast.wire.v1.SavedCache.grants:type_name -> holdfast.wire.v1.SavedGrant
+	13, // 13: holdfast.wire.v1.SavedCache.hosting:type_name -> holdfast.wire.v1.HostingCheckpoint
+	14, // 14: holdfast.wire.v1.SavedCache.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	15, // 15: holdfast.wire.v1.SavedCache.feed_lease:type_name -> holdfast.wire.v1.FeedLease
+	16, // 16: holdfast.wire.v1.SavedBlock.block:type_name -> holdfast.wire.v1.RelayedBlock
+	17, // 17: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
+	5,  // 18: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
+	18, // 19: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
+	19, // 20: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
+	20, // 21: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }
@@ -753,7 +859,7 @@ func file_holdfast_wire_v1_router_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_router_state_proto_rawDesc), len(file_holdfast_wire_v1_router_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
