@@ -136,6 +136,11 @@ func (dialer *Dialer) HandleMessage(now clock.Instant, a *routerselect.Attachmen
 		for _, t := range dialer.listOfferedTargets(a, body.OfferOutdated.GetServiceId(), body.OfferOutdated.GetHost()) {
 			t.offerState = offerOutdated
 		}
+	case *wirev1.EdgeMessage_ResumeTimeoutChanged:
+		changed := body.ResumeTimeoutChanged
+		for _, t := range dialer.listOfferedTargets(a, changed.GetServiceId(), changed.GetHost()) {
+			t.setResumeTimeout(new(changed.GetResumeTimeoutMs()))
+		}
 	case *wirev1.EdgeMessage_Load:
 		if body.Load.GetBinding() != 0 {
 			dialer.getTable(a).getOrCreateListenerLoad(now, body.Load).Update(now, body.Load, dialer.Random)

@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,8 @@ type remote struct {
 	target *target
 	// The statement is that of the last dial, and names the service, the binding and the host.
 	*wirev1.ListenerStatement
+	// resumeTimeoutMs is the statement's, or the last that an ingress has reported.
+	resumeTimeoutMs uint32
 	// roundTrip is from the ingress to the egress.
 	roundTrip   time.Duration
 	streamCount int
@@ -55,11 +58,21 @@ func (t *target) addStream(listener *offeredListener) *remote {
 		r = &remote{target: t, egressSearch: routerselect.Search{AsksOnlyEgresses: true}}
 		t.remotes.Set(listener.Binding, r)
 	}
-	r.ListenerStatement = listener.statement
+	r.ListenerStatement, r.resumeTimeoutMs = listener.statement, *cmp.Or(t.resumeTimeoutMs, &listener.statement.ResumeTimeoutMs)
 	r.roundTrip = time.Duration(listener.RoundTripUs) * time.Microsecond
 	r.absentAt = 0
 	r.streamCount++
 	return r
+}
+
+// setResumeTimeout takes nil from an ingress that does not report it.
+func (t *target) setResumeTimeout(timeoutMs *uint32) {
+	if t.resumeTimeoutMs = timeoutMs; timeoutMs == nil {
+		return
+	}
+	for _, r := range t.remotes.Values() {
+		r.resumeTimeoutMs = *timeoutMs
+	}
 }
 
 func (r *remote) isMoving() bool { return r.moving.Len() > 0 }
@@ -218,7 +231,7 @@ func (c *Channel) selectAbsenceTimeout() time.Duration {
 // A host that has come back with another listener has lost the stream.
 func (c *Channel) mayHostSleep() bool {
 	r := c.remote
-	isResumable := c.dial == nil && protocol.ComputeResumeExtension(r.ResumeTimeoutMs) > 0
+	isResumable := c.dial == nil && protocol.ComputeResumeExtension(r.resumeTimeoutMs) > 0
 	return isResumable && r.HostName != "" && !r.hasAlternative(nil)
 }
 
@@ -227,7 +240,7 @@ func (c *Channel) computeDetachedTimeout() time.Duration {
 	if c.dial != nil {
 		return maxDetachedTime
 	}
-	return maxDetachedTime + protocol.ComputeResumeExtension(c.remote.ResumeTimeoutMs)
+	return maxDetachedTime + protocol.ComputeResumeExtension(c.remote.resumeTimeoutMs)
 }
 
 func (r *remote) newSilenceError() error {

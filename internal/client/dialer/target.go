@@ -56,6 +56,8 @@ type target struct {
 	grant []byte
 	// remotes holds the listeners that have streams.
 	remotes ordered.Map[uint64, *remote]
+	// resumeTimeoutMs is the last that an ingress has reported, or nil.
+	resumeTimeoutMs *uint32
 
 	// waiting holds the dials that have no channel, oldest first.
 	waiting  []*dial
@@ -242,6 +244,7 @@ func (t *target) applyOffer(now clock.Instant, offer *wirev1.Offer, err error) {
 		t.grant = offer.GetGrant()
 	}
 	t.offered = offered
+	t.setResumeTimeout(offer.ResumeTimeoutMs)
 	t.clearFailure()
 	t.offeredAt, t.offerState = now, offerUnwatched
 	if offer.GetIsWatched() {

@@ -75,7 +75,7 @@ func (r *router) endProhibition() {
 
 // forgetRefusals follows a new circuit through r, after which a refusal is no repetition.
 func (s *Selector) forgetRefusals(r *router) {
-	s.recheckAt, s.hasDeferredDenial = 0, false
+	s.hasRechecked, s.hasDeferredDenial, s.hasHadCircuit = false, false, true
 	if !r.isForbidden() {
 		r.forbiddenUntil = 0
 		s.lastPermitted = r
@@ -209,7 +209,7 @@ func (s *Selector) forbidRouter(now clock.Instant, r *router, cause error) (hasA
 	if coded, isCoded := errors.AsType[*apierror.Error](cause); isCoded {
 		r.forbiddenIndex = coded.Index
 	}
-	if now >= s.recheckAt && s.isEveryRouterForbidden() {
+	if !s.hasRechecked && s.isEveryRouterForbidden() {
 		s.endOutdatedProhibitions()
 	}
 	// The credentials may lack a router that was permitted within the last minute.
@@ -223,7 +223,7 @@ func (s *Selector) forbidRouter(now clock.Instant, r *router, cause error) (hasA
 		s.directory.fetch.Reset()
 	}
 	if s.deferredDenial == nil && s.isEveryRouterForbidden() {
-		s.recordFinalRefusal(now)
+		s.hasRechecked = false
 	}
 	return s.deferredDenial != nil || slices.ContainsFunc(s.routers, func(other *router) bool { return s.mayServe(now, other) })
 }
@@ -241,9 +241,12 @@ func (s *Selector) retryFailedRouters(now clock.Instant) {
 
 // mayServe reports whether r is a candidate, or its attempt after the last new refusal may still succeed in time.
 // It also holds for lastPermitted, because a refusal by its substitute has revoked nothing that the device was using.
+// Before its first circuit, the device must take any router that has not refused it for that one.
 func (s *Selector) mayServe(now clock.Instant, r *router) bool {
 	awaitsAttempt := r.attachment != nil || r.attemptedAt < s.refusedAt
-	return r.isCandidate() || r == s.lastPermitted || !r.isForbidden() && awaitsAttempt && now.Sub(s.refusedAt) < denialDirectoryTimeout
+	isBeingTried := awaitsAttempt && now.Sub(s.refusedAt) < denialDirectoryTimeout
+	mayBePermitted := !s.hasHadCircuit && !s.directory.omitsRouter(r)
+	return r.isCandidate() || r == s.lastPermitted || !r.isForbidden() && (isBeingTried || mayBePermitted)
 }
 
 // endOutdatedProhibitions ends those from before the newest refusal, since the write that caused it may have permitted
@@ -256,13 +259,9 @@ func (s *Selector) endOutdatedProhibitions() {
 	for _, r := range s.routers {
 		if r.forbiddenIndex < newestIndex {
 			r.endProhibition()
-			s.recheckAt = clock.Never
+			s.hasRechecked = true
 		}
 	}
-}
-
-func (s *Selector) recordFinalRefusal(now clock.Instant) {
-	s.recheckAt = min(s.recheckAt, now.Add(holdDownInterval))
 }
 
 // isEveryRouterForbidden is false if a router is only failing, since that may still return.
@@ -274,7 +273,7 @@ func (s *Selector) isEveryRouterForbidden() bool {
 func (s *Selector) applyDeferredDenial(now clock.Instant) {
 	cause := s.deferredDenial
 	if s.deferredDenial = nil; cause != nil && s.isEveryRouterForbidden() {
-		s.recordFinalRefusal(now)
+		s.hasRechecked = false
 		s.config.HandleEvent(now, RoutersFailed{RequestedAt: s.denialDeadline.Add(-denialDirectoryTimeout), Err: cause})
 	}
 }

@@ -91,9 +91,11 @@ type Selector struct {
 	lastPermitted *router
 	// refusedAt is when policy last refused a router that it had not refused just before.
 	refusedAt clock.Instant
-	// recheckAt is the earliest time of endOutdatedProhibitions. It is clock.Never from then until a circuit
-	// is answered or a refusal is final, so that continuous writes cause no loop.
-	recheckAt clock.Instant
+	// hasRechecked says that endOutdatedProhibitions has ended one since a circuit was last answered or a refusal
+	// was final, so that continuous writes cause no loop.
+	hasRechecked bool
+	// hasHadCircuit says that some circuit has been answered.
+	hasHadCircuit bool
 	// attemptAt is the earliest time at which an idle client replaces a lost ingress, or surveys the next router.
 	attemptAt clock.Instant
 	// returnAt follows a move from an avoided ingress, and is the earliest return to a better router.

@@ -118,7 +118,8 @@ func mergePage(base *ServiceList, page *wirev1.ViewPage) []*wirev1.ServiceEntry 
 // hasEqualServices ignores the IDs, which only pages have.
 func (l *ServiceList) hasEqualServices(other *ServiceList) bool {
 	return slices.EqualFunc(l.Services, other.Services, func(a, b *wirev1.ServiceEntry) bool {
-		return a == b || cmp.Or(compareNames(a, b), slices.Compare(a.Attributes, b.Attributes), slices.Compare(a.Addresses, b.Addresses), slices.Compare(a.Ports, b.Ports)) == 0
+		return a == b || a.Addressable == b.Addressable &&
+			cmp.Or(compareNames(a, b), slices.Compare(a.Attributes, b.Attributes), slices.Compare(a.Addresses, b.Addresses), slices.Compare(a.Ports, b.Ports)) == 0
 	})
 }
 

@@ -170,6 +170,10 @@ func (s *Session) HandleWelcome(now clock.Instant, event routerselect.WelcomeRec
 		s.grantIndex = welcome.GrantIndex
 		s.refreshAt = min(s.refreshAt, s.Clock.Now().Add(s.DrawDuration(routerselect.AttemptJitter, 1, 3)))
 	}
+	if welcome.GetViewIndex() > s.view.announcedIndex && failure.IsDenial(s.view.retry.Err) {
+		// The write may have ended the denial.
+		s.view.retry.RestartBackoff()
+	}
 	s.view.announcedIndex = max(s.view.announcedIndex, welcome.GetViewIndex())
 }
 

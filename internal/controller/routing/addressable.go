@@ -55,7 +55,8 @@ func (n *Network) findListeners(id ids.Service) listenerIndex {
 	return nil
 }
 
-// newOfflineError returns the NO_TERMINATOR of a ticket that names a host. It has no retry delay, because no other host could take the dial.
+// newOfflineError returns the NO_TERMINATOR of a ticket that names a host. No other host could take the dial,
+// so it has a retry delay only if that host has just been permitted again.
 func (b *TicketBatch) newOfflineError(offer *Offer) error {
 	condition := "is offline"
 	if slices.ContainsFunc(offer.listed, func(member rankedCandidate) bool { return member.egresses[0].isPresent }) {
@@ -63,5 +64,8 @@ func (b *TicketBatch) newOfflineError(offer *Offer) error {
 	}
 	err := apierror.New(apierror.NoTerminator, "host %q of service %q %s", offer.Ticket.Host, offer.Ticket.ServiceName, condition).WithIndex(b.state.Snapshot.Index())
 	err.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_OFFLINE
+	if b.network.isHostReturning(b.state, ids.Service(offer.Ticket.ServiceId), offer.Ticket.Host) {
+		err.RetryAfter = hostRetryDelay
+	}
 	return err
 }

@@ -70,6 +70,26 @@ func (n *Network) recheckRevokedHosts(state *decision.State) {
 			service := n.getOrCreateService(id)
 			n.invalidateService(service)
 			service.lostAt = service.changedAt
+			if isAddressable(state, id) {
+				service.recordPermittedHost(revoked.host.ID)
+			}
 		}
 	}
+}
+
+// recordPermittedHost must follow invalidateService.
+func (s *serviceState) recordPermittedHost(host ids.Identity) {
+	if s.permittedHosts == nil || s.changedAt.Sub(s.permittedAt) > hostReturnTimeout {
+		s.permittedHosts = map[ids.Identity]bool{}
+	}
+	s.permittedHosts[host], s.permittedAt = true, s.changedAt
+}
+
+// isHostReturning reports whether a write has just permitted a revoked host of an addressable service again.
+func (n *Network) isHostReturning(state *decision.State, id ids.Service, host string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.recheckRevokedHosts(state)
+	service := n.findService(id)
+	return service != nil && n.readClock().Sub(service.permittedAt) <= hostReturnTimeout && service.permittedHosts[state.Snapshot.FindHost(id, host)]
 }

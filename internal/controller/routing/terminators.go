@@ -68,6 +68,9 @@ type serviceState struct {
 	name string
 	// changedAt is the last change of presence, and lostAt when the service last lost a listener or a revoked host was permitted again, or 0.
 	changedAt, lostAt clock.Instant
+	// permittedHosts holds the revoked hosts of an addressable service that were permitted again, the last at permittedAt.
+	permittedHosts map[ids.Identity]bool
+	permittedAt    clock.Instant
 	// removedAccesses holds the accesses of the devices' terminators that were removed in the current series of changes.
 	removedAccesses []decision.Access
 	// checkedIndex is the index at which they were last checked, or 0 after a change.

@@ -26,6 +26,9 @@ func (s *service) canOffer(binding ids.Binding) bool {
 func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Binding) *wirev1.Offer {
 	cached.recordDial(now)
 	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, c.session.tokenIndex)}
+	if len(cached.statement.encoded) > 0 {
+		offer.ResumeTimeoutMs = new(cached.statement.resumeTimeoutMs)
+	}
 	if len(cached.unreachable) > 0 || binding != 0 && !cached.canOffer(binding) {
 		cached.watchers.Set(c, c)
 		offer.Reachability = cached.describeReachability()

@@ -21,6 +21,9 @@ func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(
 	c.session.minIndex = max(c.session.minIndex, request.MinIndex)
 	t := c.ingress
 	binding, name := ids.Binding(request.Binding), ticketName{request.Service, request.Host}
+	if binding != 0 && !request.IsFallback && t.tickets.byName[name].isAbsenceUnproven() {
+		reply = hideAbsence(binding, reply)
+	}
 	if cached := c.findUsableTicket(t.tickets.byName[name]); cached != nil && !cached.mayBeOutdated(binding) {
 		cached.rankIfOutdated(now)
 		cached.probeRetainedListeners(now)

@@ -25,7 +25,8 @@ type serviceStatement struct {
 	encoded []byte
 	index   uint64
 	// destinations is the token.HashDestinations of its addresses and ports.
-	destinations []byte
+	destinations    []byte
+	resumeTimeoutMs uint32
 	// requestID is that of the probes that carry it, or 0 if there is none.
 	requestID uint64
 }
@@ -42,6 +43,11 @@ func (s *service) storeStatement(now clock.Instant, index uint64, encoded []byte
 	}
 	held, destinations := &s.statement, token.HashDestinations(content.Addresses, content.Ports)
 	isFirst := held.requestID == 0
+	if previousMs := held.resumeTimeoutMs; previousMs != content.ResumeTimeoutMs {
+		if held.resumeTimeoutMs = content.ResumeTimeoutMs; !isFirst {
+			s.announceResumeTimeout()
+		}
+	}
 	isChanged := isFirst || !bytes.Equal(destinations, held.destinations)
 	held.encoded, held.index, held.destinations = encoded, index, destinations
 	// Every answer may bring a new signature. One that only extends the same ranges travels with the next open or audit.

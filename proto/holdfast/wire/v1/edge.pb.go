@@ -292,6 +292,7 @@ type EdgeMessage struct {
 	//	*EdgeMessage_Reachability
 	//	*EdgeMessage_Load
 	//	*EdgeMessage_OfferOutdated
+	//	*EdgeMessage_ResumeTimeoutChanged
 	Body          isEdgeMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -503,6 +504,15 @@ func (x *EdgeMessage) GetOfferOutdated() *OfferOutdated {
 	return nil
 }
 
+func (x *EdgeMessage) GetResumeTimeoutChanged() *ResumeTimeoutChanged {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeMessage_ResumeTimeoutChanged); ok {
+			return x.ResumeTimeoutChanged
+		}
+	}
+	return nil
+}
+
 type isEdgeMessage_Body interface {
 	isEdgeMessage_Body()
 }
@@ -584,6 +594,10 @@ type EdgeMessage_OfferOutdated struct {
 	OfferOutdated *OfferOutdated `protobuf:"bytes,51,opt,name=offer_outdated,json=offerOutdated,proto3,oneof"`
 }
 
+type EdgeMessage_ResumeTimeoutChanged struct {
+	ResumeTimeoutChanged *ResumeTimeoutChanged `protobuf:"bytes,52,opt,name=resume_timeout_changed,json=resumeTimeoutChanged,proto3,oneof"`
+}
+
 func (*EdgeMessage_Error) isEdgeMessage_Body() {}
 
 func (*EdgeMessage_Welcome) isEdgeMessage_Body() {}
@@ -619,6 +633,8 @@ func (*EdgeMessage_Reachability) isEdgeMessage_Body() {}
 func (*EdgeMessage_Load) isEdgeMessage_Body() {}
 
 func (*EdgeMessage_OfferOutdated) isEdgeMessage_Body() {}
+
+func (*EdgeMessage_ResumeTimeoutChanged) isEdgeMessage_Body() {}
 
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1083,9 +1099,11 @@ type Offer struct {
 	// With needs_probe: the named listener, or else one that takes new streams, has just answered this router.
 	IsProbeAnswered bool `protobuf:"varint,80,opt,name=is_probe_answered,json=isProbeAnswered,proto3" json:"is_probe_answered,omitempty"`
 	// The ingress will send an OfferOutdated. Otherwise the offer is current only for the dials that wait for it.
-	IsWatched     bool `protobuf:"varint,5,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsWatched bool `protobuf:"varint,5,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
+	// As in the newest ServiceStatement of the ingress. It is not signed, because it only decides how long the device itself waits.
+	ResumeTimeoutMs *uint32 `protobuf:"varint,135,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3,oneof" json:"resume_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
@@ -1167,6 +1185,75 @@ func (x *Offer) GetIsWatched() bool {
 	return false
 }
 
+func (x *Offer) GetResumeTimeoutMs() uint32 {
+	if x != nil && x.ResumeTimeoutMs != nil {
+		return *x.ResumeTimeoutMs
+	}
+	return 0
+}
+
+// ResumeTimeoutChanged brings a new Offer.resume_timeout_ms to a device that has a circuit to the service.
+type ResumeTimeoutChanged struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// As in Resolve.
+	Host            string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	ResumeTimeoutMs uint32 `protobuf:"varint,3,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3" json:"resume_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ResumeTimeoutChanged) Reset() {
+	*x = ResumeTimeoutChanged{}
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeTimeoutChanged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeTimeoutChanged) ProtoMessage() {}
+
+func (x *ResumeTimeoutChanged) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeTimeoutChanged.ProtoReflect.Descriptor instead.
+func (*ResumeTimeoutChanged) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ResumeTimeoutChanged) GetServiceId() uint32 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *ResumeTimeoutChanged) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ResumeTimeoutChanged) GetResumeTimeoutMs() uint32 {
+	if x != nil {
+		return x.ResumeTimeoutMs
+	}
+	return 0
+}
+
 // OfferOutdated follows a watched Offer once, at the first change of a listener that it would show.
 type OfferOutdated struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,7 +1266,7 @@ type OfferOutdated struct {
 
 func (x *OfferOutdated) Reset() {
 	*x = OfferOutdated{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1278,7 @@ func (x *OfferOutdated) String() string {
 func (*OfferOutdated) ProtoMessage() {}
 
 func (x *OfferOutdated) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1291,7 @@ func (x *OfferOutdated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferOutdated.ProtoReflect.Descriptor instead.
 func (*OfferOutdated) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OfferOutdated) GetServiceId() uint32 {
@@ -1245,7 +1332,7 @@ type Reachability struct {
 
 func (x *Reachability) Reset() {
 	*x = Reachability{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1344,7 @@ func (x *Reachability) String() string {
 func (*Reachability) ProtoMessage() {}
 
 func (x *Reachability) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1357,7 @@ func (x *Reachability) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reachability.ProtoReflect.Descriptor instead.
 func (*Reachability) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reachability) GetServiceId() uint32 {
@@ -1356,7 +1443,7 @@ type OfferedListener struct {
 
 func (x *OfferedListener) Reset() {
 	*x = OfferedListener{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1455,7 @@ func (x *OfferedListener) String() string {
 func (*OfferedListener) ProtoMessage() {}
 
 func (x *OfferedListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1468,7 @@ func (x *OfferedListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedListener.ProtoReflect.Descriptor instead.
 func (*OfferedListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OfferedListener) GetBinding() uint64 {
@@ -1477,7 +1564,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1576,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1589,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unbind) GetBinding() uint64 {
@@ -1542,7 +1629,7 @@ type Rebind struct {
 
 func (x *Rebind) Reset() {
 	*x = Rebind{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1641,7 @@ func (x *Rebind) String() string {
 func (*Rebind) ProtoMessage() {}
 
 func (x *Rebind) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1654,7 @@ func (x *Rebind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebind.ProtoReflect.Descriptor instead.
 func (*Rebind) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rebind) GetBinding() uint64 {
@@ -1586,7 +1673,7 @@ type LostRouters struct {
 
 func (x *LostRouters) Reset() {
 	*x = LostRouters{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1685,7 @@ func (x *LostRouters) String() string {
 func (*LostRouters) ProtoMessage() {}
 
 func (x *LostRouters) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1698,7 @@ func (x *LostRouters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRouters.ProtoReflect.Descriptor instead.
 func (*LostRouters) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostRouters) GetRouters() []*RouterIncarnation {
@@ -1634,7 +1721,7 @@ type Routed struct {
 
 func (x *Routed) Reset() {
 	*x = Routed{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1733,7 @@ func (x *Routed) String() string {
 func (*Routed) ProtoMessage() {}
 
 func (x *Routed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1746,7 @@ func (x *Routed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routed.ProtoReflect.Descriptor instead.
 func (*Routed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Routed) GetChannel() uint64 {
@@ -1701,7 +1788,7 @@ type RouteFailed struct {
 
 func (x *RouteFailed) Reset() {
 	*x = RouteFailed{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1800,7 @@ func (x *RouteFailed) String() string {
 func (*RouteFailed) ProtoMessage() {}
 
 func (x *RouteFailed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1813,7 @@ func (x *RouteFailed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteFailed.ProtoReflect.Descriptor instead.
 func (*RouteFailed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RouteFailed) GetChannel() uint64 {
@@ -1763,7 +1850,7 @@ type CloseChannel struct {
 
 func (x *CloseChannel) Reset() {
 	*x = CloseChannel{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1862,7 @@ func (x *CloseChannel) String() string {
 func (*CloseChannel) ProtoMessage() {}
 
 func (x *CloseChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1875,7 @@ func (x *CloseChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannel.ProtoReflect.Descriptor instead.
 func (*CloseChannel) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CloseChannel) GetChannel() uint64 {
@@ -1832,7 +1919,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x04keys\x18\r \x01(\v2\x1d.holdfast.wire.v1.KeysRequestH\x00R\x04keys\x123\n" +
 	"\x04path\x18\x0e \x01(\v2\x1d.holdfast.wire.v1.PathRequestH\x00R\x04pathB\x06\n" +
 	"\x04bodyJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\v\"\xae\b\n" +
+	"\x10\v\"\x8e\t\n" +
 	"\vEdgeMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
@@ -1853,7 +1940,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\froute_failed\x18\x12 \x01(\v2\x1d.holdfast.wire.v1.RouteFailedH\x00R\vrouteFailed\x12D\n" +
 	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityH\x00R\freachability\x12,\n" +
 	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04load\x12H\n" +
-	"\x0eoffer_outdated\x183 \x01(\v2\x1f.holdfast.wire.v1.OfferOutdatedH\x00R\rofferOutdatedB\x06\n" +
+	"\x0eoffer_outdated\x183 \x01(\v2\x1f.holdfast.wire.v1.OfferOutdatedH\x00R\rofferOutdated\x12^\n" +
+	"\x16resume_timeout_changed\x184 \x01(\v2&.holdfast.wire.v1.ResumeTimeoutChangedH\x00R\x14resumeTimeoutChangedB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\r\"}\n" +
 	"\x04Ping\x12!\n" +
@@ -1902,7 +1990,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"needsProbe\x12#\n" +
 	"\rwatches_offer\x18\r \x01(\bR\fwatchesOffer\x12.\n" +
 	"\x12accepts_successors\x18\xb4\x01 \x01(\bR\x11acceptsSuccessors\x12\x12\n" +
-	"\x04host\x18} \x01(\tR\x04host\"\xa2\x02\n" +
+	"\x04host\x18} \x01(\tR\x04host\"\xea\x02\n" +
 	"\x05Offer\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +
@@ -1912,7 +2000,14 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityR\freachability\x12*\n" +
 	"\x11is_probe_answered\x18P \x01(\bR\x0fisProbeAnswered\x12\x1d\n" +
 	"\n" +
-	"is_watched\x18\x05 \x01(\bR\tisWatched\"B\n" +
+	"is_watched\x18\x05 \x01(\bR\tisWatched\x120\n" +
+	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rH\x00R\x0fresumeTimeoutMs\x88\x01\x01B\x14\n" +
+	"\x12_resume_timeout_ms\"u\n" +
+	"\x14ResumeTimeoutChanged\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12*\n" +
+	"\x11resume_timeout_ms\x18\x03 \x01(\rR\x0fresumeTimeoutMs\"B\n" +
 	"\rOfferOutdated\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x12\n" +
@@ -1978,86 +2073,88 @@ func file_holdfast_wire_v1_edge_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_edge_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_holdfast_wire_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_holdfast_wire_v1_edge_proto_goTypes = []any{
-	(*DeviceMessage)(nil),     // 0: holdfast.wire.v1.DeviceMessage
-	(*EdgeMessage)(nil),       // 1: holdfast.wire.v1.EdgeMessage
-	(*Ping)(nil),              // 2: holdfast.wire.v1.Ping
-	(*Welcome)(nil),           // 3: holdfast.wire.v1.Welcome
-	(*Present)(nil),           // 4: holdfast.wire.v1.Present
-	(*Resolve)(nil),           // 5: holdfast.wire.v1.Resolve
-	(*Offer)(nil),             // 6: holdfast.wire.v1.Offer
-	(*OfferOutdated)(nil),     // 7: holdfast.wire.v1.OfferOutdated
-	(*Reachability)(nil),      // 8: holdfast.wire.v1.Reachability
-	(*OfferedListener)(nil),   // 9: holdfast.wire.v1.OfferedListener
-	(*Unbind)(nil),            // 10: holdfast.wire.v1.Unbind
-	(*Rebind)(nil),            // 11: holdfast.wire.v1.Rebind
-	(*LostRouters)(nil),       // 12: holdfast.wire.v1.LostRouters
-	(*Routed)(nil),            // 13: holdfast.wire.v1.Routed
-	(*RouteFailed)(nil),       // 14: holdfast.wire.v1.RouteFailed
-	(*CloseChannel)(nil),      // 15: holdfast.wire.v1.CloseChannel
-	(*LoginRequest)(nil),      // 16: holdfast.wire.v1.LoginRequest
-	(*LookupRequest)(nil),     // 17: holdfast.wire.v1.LookupRequest
-	(*RenewRequest)(nil),      // 18: holdfast.wire.v1.RenewRequest
-	(*BindRequest)(nil),       // 19: holdfast.wire.v1.BindRequest
-	(*KeysRequest)(nil),       // 20: holdfast.wire.v1.KeysRequest
-	(*PathRequest)(nil),       // 21: holdfast.wire.v1.PathRequest
-	(*v1.Error)(nil),          // 22: holdfast.v1.Error
-	(*LoginReply)(nil),        // 23: holdfast.wire.v1.LoginReply
-	(*LookupReply)(nil),       // 24: holdfast.wire.v1.LookupReply
-	(*RenewReply)(nil),        // 25: holdfast.wire.v1.RenewReply
-	(*BindReply)(nil),         // 26: holdfast.wire.v1.BindReply
-	(*KeysReply)(nil),         // 27: holdfast.wire.v1.KeysReply
-	(*PathReply)(nil),         // 28: holdfast.wire.v1.PathReply
-	(*Load)(nil),              // 29: holdfast.wire.v1.Load
-	(*Beacon)(nil),            // 30: holdfast.wire.v1.Beacon
-	(*KeySetVersion)(nil),     // 31: holdfast.wire.v1.KeySetVersion
-	(*Successor)(nil),         // 32: holdfast.wire.v1.Successor
-	(*RouterIncarnation)(nil), // 33: holdfast.wire.v1.RouterIncarnation
+	(*DeviceMessage)(nil),        // 0: holdfast.wire.v1.DeviceMessage
+	(*EdgeMessage)(nil),          // 1: holdfast.wire.v1.EdgeMessage
+	(*Ping)(nil),                 // 2: holdfast.wire.v1.Ping
+	(*Welcome)(nil),              // 3: holdfast.wire.v1.Welcome
+	(*Present)(nil),              // 4: holdfast.wire.v1.Present
+	(*Resolve)(nil),              // 5: holdfast.wire.v1.Resolve
+	(*Offer)(nil),                // 6: holdfast.wire.v1.Offer
+	(*ResumeTimeoutChanged)(nil), // 7: holdfast.wire.v1.ResumeTimeoutChanged
+	(*OfferOutdated)(nil),        // 8: holdfast.wire.v1.OfferOutdated
+	(*Reachability)(nil),         // 9: holdfast.wire.v1.Reachability
+	(*OfferedListener)(nil),      // 10: holdfast.wire.v1.OfferedListener
+	(*Unbind)(nil),               // 11: holdfast.wire.v1.Unbind
+	(*Rebind)(nil),               // 12: holdfast.wire.v1.Rebind
+	(*LostRouters)(nil),          // 13: holdfast.wire.v1.LostRouters
+	(*Routed)(nil),               // 14: holdfast.wire.v1.Routed
+	(*RouteFailed)(nil),          // 15: holdfast.wire.v1.RouteFailed
+	(*CloseChannel)(nil),         // 16: holdfast.wire.v1.CloseChannel
+	(*LoginRequest)(nil),         // 17: holdfast.wire.v1.LoginRequest
+	(*LookupRequest)(nil),        // 18: holdfast.wire.v1.LookupRequest
+	(*RenewRequest)(nil),         // 19: holdfast.wire.v1.RenewRequest
+	(*BindRequest)(nil),          // 20: holdfast.wire.v1.BindRequest
+	(*KeysRequest)(nil),          // 21: holdfast.wire.v1.KeysRequest
+	(*PathRequest)(nil),          // 22: holdfast.wire.v1.PathRequest
+	(*v1.Error)(nil),             // 23: holdfast.v1.Error
+	(*LoginReply)(nil),           // 24: holdfast.wire.v1.LoginReply
+	(*LookupReply)(nil),          // 25: holdfast.wire.v1.LookupReply
+	(*RenewReply)(nil),           // 26: holdfast.wire.v1.RenewReply
+	(*BindReply)(nil),            // 27: holdfast.wire.v1.BindReply
+	(*KeysReply)(nil),            // 28: holdfast.wire.v1.KeysReply
+	(*PathReply)(nil),            // 29: holdfast.wire.v1.PathReply
+	(*Load)(nil),                 // 30: holdfast.wire.v1.Load
+	(*Beacon)(nil),               // 31: holdfast.wire.v1.Beacon
+	(*KeySetVersion)(nil),        // 32: holdfast.wire.v1.KeySetVersion
+	(*Successor)(nil),            // 33: holdfast.wire.v1.Successor
+	(*RouterIncarnation)(nil),    // 34: holdfast.wire.v1.RouterIncarnation
 }
 var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.DeviceMessage.ping:type_name -> holdfast.wire.v1.Ping
-	16, // 1: holdfast.wire.v1.DeviceMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	17, // 2: holdfast.wire.v1.DeviceMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	18, // 3: holdfast.wire.v1.DeviceMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	19, // 4: holdfast.wire.v1.DeviceMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	10, // 5: holdfast.wire.v1.DeviceMessage.unbind:type_name -> holdfast.wire.v1.Unbind
-	15, // 6: holdfast.wire.v1.DeviceMessage.close:type_name -> holdfast.wire.v1.CloseChannel
+	17, // 1: holdfast.wire.v1.DeviceMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	18, // 2: holdfast.wire.v1.DeviceMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	19, // 3: holdfast.wire.v1.DeviceMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	20, // 4: holdfast.wire.v1.DeviceMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	11, // 5: holdfast.wire.v1.DeviceMessage.unbind:type_name -> holdfast.wire.v1.Unbind
+	16, // 6: holdfast.wire.v1.DeviceMessage.close:type_name -> holdfast.wire.v1.CloseChannel
 	4,  // 7: holdfast.wire.v1.DeviceMessage.present:type_name -> holdfast.wire.v1.Present
 	5,  // 8: holdfast.wire.v1.DeviceMessage.resolve:type_name -> holdfast.wire.v1.Resolve
-	20, // 9: holdfast.wire.v1.DeviceMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	21, // 10: holdfast.wire.v1.DeviceMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	22, // 11: holdfast.wire.v1.EdgeMessage.error:type_name -> holdfast.v1.Error
+	21, // 9: holdfast.wire.v1.DeviceMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	22, // 10: holdfast.wire.v1.DeviceMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	23, // 11: holdfast.wire.v1.EdgeMessage.error:type_name -> holdfast.v1.Error
 	3,  // 12: holdfast.wire.v1.EdgeMessage.welcome:type_name -> holdfast.wire.v1.Welcome
-	23, // 13: holdfast.wire.v1.EdgeMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	24, // 14: holdfast.wire.v1.EdgeMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	25, // 15: holdfast.wire.v1.EdgeMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	26, // 16: holdfast.wire.v1.EdgeMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	10, // 17: holdfast.wire.v1.EdgeMessage.unbound:type_name -> holdfast.wire.v1.Unbind
-	13, // 18: holdfast.wire.v1.EdgeMessage.routed:type_name -> holdfast.wire.v1.Routed
-	15, // 19: holdfast.wire.v1.EdgeMessage.close:type_name -> holdfast.wire.v1.CloseChannel
+	24, // 13: holdfast.wire.v1.EdgeMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	25, // 14: holdfast.wire.v1.EdgeMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	26, // 15: holdfast.wire.v1.EdgeMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	27, // 16: holdfast.wire.v1.EdgeMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	11, // 17: holdfast.wire.v1.EdgeMessage.unbound:type_name -> holdfast.wire.v1.Unbind
+	14, // 18: holdfast.wire.v1.EdgeMessage.routed:type_name -> holdfast.wire.v1.Routed
+	16, // 19: holdfast.wire.v1.EdgeMessage.close:type_name -> holdfast.wire.v1.CloseChannel
 	6,  // 20: holdfast.wire.v1.EdgeMessage.offer:type_name -> holdfast.wire.v1.Offer
-	27, // 21: holdfast.wire.v1.EdgeMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	28, // 22: holdfast.wire.v1.EdgeMessage.path:type_name -> holdfast.wire.v1.PathReply
-	12, // 23: holdfast.wire.v1.EdgeMessage.lost_routers:type_name -> holdfast.wire.v1.LostRouters
-	11, // 24: holdfast.wire.v1.EdgeMessage.rebind:type_name -> holdfast.wire.v1.Rebind
-	14, // 25: holdfast.wire.v1.EdgeMessage.route_failed:type_name -> holdfast.wire.v1.RouteFailed
-	8,  // 26: holdfast.wire.v1.EdgeMessage.reachability:type_name -> holdfast.wire.v1.Reachability
-	29, // 27: holdfast.wire.v1.EdgeMessage.load:type_name -> holdfast.wire.v1.Load
-	7,  // 28: holdfast.wire.v1.EdgeMessage.offer_outdated:type_name -> holdfast.wire.v1.OfferOutdated
-	30, // 29: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
-	31, // 30: holdfast.wire.v1.Welcome.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	9,  // 31: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
-	8,  // 32: holdfast.wire.v1.Offer.reachability:type_name -> holdfast.wire.v1.Reachability
-	32, // 33: holdfast.wire.v1.OfferedListener.successor:type_name -> holdfast.wire.v1.Successor
-	22, // 34: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
-	33, // 35: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	22, // 36: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 21: holdfast.wire.v1.EdgeMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	29, // 22: holdfast.wire.v1.EdgeMessage.path:type_name -> holdfast.wire.v1.PathReply
+	13, // 23: holdfast.wire.v1.EdgeMessage.lost_routers:type_name -> holdfast.wire.v1.LostRouters
+	12, // 24: holdfast.wire.v1.EdgeMessage.rebind:type_name -> holdfast.wire.v1.Rebind
+	15, // 25: holdfast.wire.v1.EdgeMessage.route_failed:type_name -> holdfast.wire.v1.RouteFailed
+	9,  // 26: holdfast.wire.v1.EdgeMessage.reachability:type_name -> holdfast.wire.v1.Reachability
+	30, // 27: holdfast.wire.v1.EdgeMessage.load:type_name -> holdfast.wire.v1.Load
+	8,  // 28: holdfast.wire.v1.EdgeMessage.offer_outdated:type_name -> holdfast.wire.v1.OfferOutdated
+	7,  // 29: holdfast.wire.v1.EdgeMessage.resume_timeout_changed:type_name -> holdfast.wire.v1.ResumeTimeoutChanged
+	31, // 30: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
+	32, // 31: holdfast.wire.v1.Welcome.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	10, // 32: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
+	9,  // 33: holdfast.wire.v1.Offer.reachability:type_name -> holdfast.wire.v1.Reachability
+	33, // 34: holdfast.wire.v1.OfferedListener.successor:type_name -> holdfast.wire.v1.Successor
+	23, // 35: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
+	34, // 36: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	23, // 37: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_edge_proto_init() }
@@ -2102,15 +2199,17 @@ func file_holdfast_wire_v1_edge_proto_init() {
 		(*EdgeMessage_Reachability)(nil),
 		(*EdgeMessage_Load)(nil),
 		(*EdgeMessage_OfferOutdated)(nil),
+		(*EdgeMessage_ResumeTimeoutChanged)(nil),
 	}
 	file_holdfast_wire_v1_edge_proto_msgTypes[3].OneofWrappers = []any{}
+	file_holdfast_wire_v1_edge_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_edge_proto_rawDesc), len(file_holdfast_wire_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
