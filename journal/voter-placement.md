@@ -5,6 +5,8 @@ recovery breaks P1, because survivors cannot tell a dead majority from a partiti
 
 **Decision.** With `voter_placement: per_region` the leader keeps one voter in each region, with Raft's learners and single changes. Learners already served under the lease and forwarded writes.
 
+[Which voters are demoted](voter-demotion.md) and [the sole voter's second disk](bugs/sole-voter-acknowledged-from-one-disk.md) have changed since.
+
 ## How many voters
 
 | Option | Result |

@@ -168,8 +168,8 @@ func (c *Controller) startServices() error {
 	c.gateway.Store(routers)
 	c.closers = append(c.closers, routers.Close)
 	c.api = &adminapi.Server{
-		AdvertiseAddress: c.options.Config.AdvertiseAddress,
-		ReadCredentials:  c.credentials.Load, ReadSavedRootID: c.saver.ReadSavedRootID, Store: c.store, Node: c.node, Gateway: routers,
+		AdvertiseAddress: c.options.Config.AdvertiseAddress, CheckCredentialsFile: c.checkCredentialsFile,
+		ReadCredentials: c.credentials.Load, ReadSavedRootID: c.saver.ReadSavedRootID, Store: c.store, Node: c.node, Gateway: routers,
 		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &adminapi.Mismatches{},
 	}
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })

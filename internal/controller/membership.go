@@ -2,19 +2,14 @@ package controller
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"io/fs"
+	"fmt"
+	"os"
 	"slices"
-	"syscall"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
-
-const membershipRetryDelay = time.Second
 
 // serveRouter passes on the epochs in greeting before the gateway can refuse it: a controller
 // that a recovery has excluded does not know the routers that were enrolled afterwards.
@@ -45,24 +40,31 @@ func (c *Controller) savePeerAddresses() {
 	})
 }
 
-// saveRaftMembership returns once the credentials file holds membership, or ctx has ended.
-// It does not wait for a read-only file, which leaves the controller no storage besides its data directory.
-func (c *Controller) saveRaftMembership(ctx context.Context, membership pki.RaftMembership) {
+// saveRaftMembership returns nil once the credentials file holds membership. After an error, saver still repeats the write.
+func (c *Controller) saveRaftMembership(membership pki.RaftMembership) error {
 	c.updateSavedCredentials(func(saved *pki.Credentials) bool {
 		saved.RaftMembership = membership
 		return true
 	})
-	for path := c.options.Config.CredentialsFile; path != "" && ctx.Err() == nil; {
-		c.saver.Flush()
-		if stored, err := pki.LoadCredentials(path); err == nil && stored.RaftMembership.Index == membership.Index {
-			return
-		}
-		if err := atomicfile.CheckWritable(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
-			return
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(membershipRetryDelay):
-		}
+	if err := c.checkCredentialsFile(); err != nil || c.options.Config.CredentialsFile == "" {
+		return err
 	}
+	c.saver.Flush()
+	stored, err := pki.LoadCredentials(c.options.Config.CredentialsFile)
+	if err == nil && stored.RaftMembership.Index != membership.Index {
+		return fmt.Errorf("cannot update %s; the controller's log has the cause", c.options.Config.CredentialsFile)
+	}
+	return err
+}
+
+// checkCredentialsFile returns an error if the controller has a credentials file that can keep no change.
+func (c *Controller) checkCredentialsFile() error {
+	path := c.options.Config.CredentialsFile
+	if path == "" {
+		return nil
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	return atomicfile.CheckWritable(path)
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// failoverBound is the time within which writes resume after the leader's death.
 	failoverBound = 3 * time.Second
-	// demotionTimeout covers an election and the 5 s after which a dead voter is demoted.
+	// demotionTimeout covers an election and the 5 s after which a standby replaces a dead voter.
 	demotionTimeout = 15 * time.Second
 )
 
@@ -127,13 +127,14 @@ func (j *injector) expectWrite(description string, timeout time.Duration) {
 }
 
 // runUnattendedFire loses the east with the leader for longer than both limits, and then restarts each survivor.
+// The east keeps its vote, and may have committed with either survivor, so the operator vouches for each restarted disk.
 func (j *injector) runUnattendedFire() {
 	east, survivors := j.splitControllers()
 	j.transferLeader(east[0])
 	j.injectFault(faultPause, east...)
 	start := j.readClock()
 	j.expectWrite("writes resume after the fire", failoverBound)
-	j.expectVoterCount(2)
+	j.expectVoterCount(3)
 	time.Sleep(start + j.Limit - j.readClock())
 	j.recordInterval(&j.Serving, start)
 	afterLimit := j.readClock()
@@ -142,6 +143,10 @@ func (j *injector) runUnattendedFire() {
 	for _, survivor := range survivors {
 		j.injectFault(faultKill, survivor)
 		j.restoreNodes(diskIntact, survivor)
+		j.requireNoError(waitUntil(convergenceTimeout, func() error {
+			_, err := runHoldfast("", "cluster", "trust-disk", "--data-dir", survivor.DataDirectory)
+			return err
+		}))
 		j.expectWrite("writes resume after a restart of "+survivor.Name, demotionTimeout)
 		j.expectWithin(checkConvergence, survivor.Name+" has quorum", demotionTimeout, func() error {
 			if status, _ := j.fetchStatus(j.admin[slices.Index(j.Controllers, survivor)]); !status.GetQuorum() {

@@ -19,7 +19,9 @@ const (
 
 // census divides the members by what keeps them from voting.
 type census struct {
-	majorityCount int
+	voterCount, majorityCount int
+	// startingCount is the number of unverified voters that have just started, and may still find their witnesses.
+	startingCount int
 	// down are the unreachable members, and survivors the others. Neither has a deleted controller.
 	down, survivors []*apiv1.MemberStatus
 	// Each reachable voter that still holds its vote is in one of these.
@@ -28,10 +30,9 @@ type census struct {
 
 func takeCensus(members []*apiv1.MemberStatus) census {
 	var c census
-	voterCount := 0
 	for _, member := range members {
 		if member.Voter || member.HasLostVote {
-			voterCount++
+			c.voterCount++
 		}
 		switch {
 		case !member.Reachable && (member.Voter || !member.RemovalPending):
@@ -47,11 +48,14 @@ func takeCensus(members []*apiv1.MemberStatus) census {
 			c.stalled = append(c.stalled, member)
 		case member.Suspension == SuspensionUnverifiedDisk:
 			c.unverified = append(c.unverified, member)
+		case member.IsVerifyingDisk:
+			c.unverified = append(c.unverified, member)
+			c.startingCount++
 		default:
 			c.working = append(c.working, member)
 		}
 	}
-	c.majorityCount = voterCount/2 + 1
+	c.majorityCount = c.voterCount/2 + 1
 	return c
 }
 
@@ -74,12 +78,16 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 		return networkStep + adviseOldMembership(status.Members[oldIndex])
 	case missingCount <= 0 && networkStep != "":
 		return strings.TrimSpace(networkStep)
+	case missingCount <= 0 && status.LacksSecondDisk:
+		return "The only voter needs a second disk for each write. Start a standby, restore the network to it, or repair what the warnings name: that loses nothing." + c.adviseRecovery()
 	case missingCount <= 0 && status.HasClockConflict:
 		return "Correct the controllers' wall clocks, or start another controller: cluster time cannot start while no two clocks agree."
 	case missingCount <= 0 && !slices.Contains(listNames(c.working), status.Controller):
 		return fmt.Sprintf("A majority is up without controller %s, which is catching up. If this lasts, check its disk and its warnings.", status.Controller)
 	case missingCount <= 0:
 		return "A majority is up, and an election takes a few seconds. If this lasts, check the network between the controllers, in both directions."
+	case missingCount <= c.startingCount && len(c.down) == 0:
+		return networkStep + "Controllers that have just started are verifying their disks, which takes a few seconds."
 	case missingCount <= len(c.unverified):
 		return networkStep + c.adviseTrust(missingCount)
 	case missingCount <= len(c.unverified)+len(c.stalled):
@@ -109,6 +117,16 @@ func (c census) listDownWithoutStandbys() []*apiv1.MemberStatus {
 	return slices.DeleteFunc(slices.Clone(c.down), (*apiv1.MemberStatus).GetStandby)
 }
 
+// listControllersToStart returns the unreachable controllers that quorum needs. A voter that restarts
+// needs every other voter as a current witness, or else a report from every controller, standbys included.
+func (c census) listControllersToStart() []*apiv1.MemberStatus {
+	voters := c.listDownWithoutStandbys()
+	if len(voters) > 0 && len(c.working)+len(c.stalled) < c.voterCount-1 {
+		return c.down
+	}
+	return voters
+}
+
 func (c census) adviseTrust(missingCount int) string {
 	alternative := "Restore the network between all controllers"
 	if len(c.down) > 0 {
@@ -128,14 +146,14 @@ func (c census) adviseTrust(missingCount int) string {
 
 func (c census) adviseDiskRepair() string {
 	step := "Free space on the disk of " + joinNames(c.stalled) + ", or repair it"
-	if voters := c.listDownWithoutStandbys(); len(voters) > 0 {
+	if voters := c.listControllersToStart(); len(voters) > 0 {
 		step += ", or start " + joinNames(voters)
 	}
 	return step + "." + c.adviseRecovery()
 }
 
 func (c census) adviseMinority() string {
-	voters := c.listDownWithoutStandbys()
+	voters := c.listControllersToStart()
 	switch {
 	case len(c.down) == 0:
 		return "Too many controllers have lost their disks for an election." + c.formatRecovery(" Run")
@@ -164,6 +182,10 @@ func (c census) formatRecovery(opening string) string {
 	})
 	if len(candidates) == 0 {
 		return ""
+	}
+	// A disk that has lost its vote is an old copy, so another host is preferred.
+	if intact := slices.DeleteFunc(slices.Clone(candidates), (*apiv1.MemberStatus).GetHasLostVote); len(intact) > 0 {
+		candidates = intact
 	}
 	host := slices.MaxFunc(candidates, func(a, b *apiv1.MemberStatus) int { return cmp.Compare(a.Index, b.Index) })
 	command := FormatCommand("cluster recover --data-dir %s --survivors %s --dry-run",

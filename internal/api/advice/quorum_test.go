@@ -23,6 +23,10 @@ func buildStatus(states string) *apiv1.ClusterStatus {
 			member.Voter, member.HasLostVote, member.HasOldMembership = false, true, true
 		case "restarted", "copy":
 			member.Suspension = SuspensionUnverifiedDisk
+		case "sole":
+			status.LacksSecondDisk = true
+		case "starting":
+			member.IsVerifyingDisk = true
 		case "diverged":
 			member.Suspension = SuspensionDiverged
 		case "empty":
@@ -59,6 +63,11 @@ func TestRestoreQuorumNamesAStepThatCanWork(t *testing.T) {
 		{"down-standby down-standby down-standby up down", nil, []string{"Start c5,", "c1, c2, c3, c5 stay off"}, "Start c1"},
 		{"down-standby down-standby up empty", nil, []string{"lost their disks", "c1, c2 stay off", "--survivors c3,c4"}, "loses nothing"},
 		{"down-standby full up", nil, []string{"Free space on the disk of c2"}, "start c1"},
+		{"down-standby down standby up down", nil, []string{"Start c1, c2, c5,"}, "election"},
+		{"sole down-standby down-standby", nil, []string{"second disk", "c2, c3 stay off", "--survivors c1 "}, "election"},
+		{"restarted starting starting restarted down", nil, []string{"Start c5", "3 of these"}, "recover"},
+		{"starting starting up", nil, []string{"verifying their disks"}, "trust-disk"},
+		{"exposed-copy down down up up", nil, []string{"--data-dir /data/c4 --survivors c1,c4,c5"}, "election"},
 		{"up up up", nil, []string{"election takes"}, "recover"},
 		{"up up up", []string{"c2", "c3"}, []string{"Restore the network between c1 and c2, c3"}, "recover"},
 		{"empty up up", nil, []string{"without controller c1"}, "election"},

@@ -56,7 +56,7 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			}
 			member.Reachable, member.Ready, member.Index, member.Lease = true, own.Ready, own.Index, own.Lease
 			member.RouterCount, member.CircuitCount = own.RouterCount, own.CircuitCount
-			member.Suspension, member.DiskStalled = own.Suspension, own.DiskStalled
+			member.Suspension, member.DiskStalled, member.IsVerifyingDisk = own.Suspension, own.DiskStalled, own.IsVerifyingDisk
 			member.DataDirectory, member.HasOldMembership = own.DataDirectory, own.HasOldMembership
 			member.Version = own.Version
 		}
@@ -65,6 +65,7 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			best.Outage, best.IsOutageUnconfirmed = "", false
 		}
 		best.HasClockConflict = best.HasClockConflict || view.HasClockConflict
+		best.LacksSecondDisk = best.LacksSecondDisk || view.LacksSecondDisk && view.ClusterEpoch == best.ClusterEpoch
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
 		if best.UpgradeWarning == "" && view.UpgradeWarning != "" {
 			best.UpgradeWarning, best.Warnings = view.UpgradeWarning, append(best.Warnings, view.UpgradeWarning)

@@ -42,14 +42,16 @@ type Server struct {
 	ReadCredentials func() *pki.Credentials
 	// ReadSavedRootID names the root of the chain in the controller's credentials file.
 	ReadSavedRootID func() pki.RootID
-	Store           *store.Store
-	Node            *consensus.Node
-	Gateway         *routerapi.Gateway
-	Blocks          *block.Manager
-	Audit           *audit.Log
-	History         *console.History
-	Devices         *presence.Table
-	Mismatches      *Mismatches
+	// CheckCredentialsFile returns an error if that file can keep no change.
+	CheckCredentialsFile func() error
+	Store                *store.Store
+	Node                 *consensus.Node
+	Gateway              *routerapi.Gateway
+	Blocks               *block.Manager
+	Audit                *audit.Log
+	History              *console.History
+	Devices              *presence.Table
+	Mismatches           *Mismatches
 	// ObserveRequest is called after each unary request.
 	ObserveRequest func(procedure string, err error, duration time.Duration)
 

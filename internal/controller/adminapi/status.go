@@ -80,7 +80,7 @@ func adviseRepair(status *apiv1.ClusterStatus) string {
 		removeCommand := advice.FormatCommand("cluster remove %s", lost[0])
 		if status.VoterPlacement == apiv1.Placement_PLACEMENT_PER_REGION {
 			// A removal is refused if it would leave two regions.
-			return fmt.Sprintf("Unreachable: %s. %s, or replace the lost controllers: run %s for each new one, and then %s with each old name.",
+			return fmt.Sprintf("Unreachable: %s. %s, or replace the lost controllers: run %s for each new one, with a new name, and then %s with each old name.",
 				strings.Join(lost, ", "), restart, addCommand, removeCommand)
 		}
 		return fmt.Sprintf("Unreachable: %s. %s, or replace the lost controllers: for each, run %s with its name, and %s.",
@@ -99,7 +99,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		Index: current.snapshot.Index(), Term: raft.Term, Quorum: current.status.Quorum && raft.FailureTolerance >= 0,
 		Lease: describeLease(current), PendingBlocks: s.Blocks.ListPending(),
 		NextControllerId: current.snapshot.LastID(apiv1.Kind_KIND_CONTROLLER) + 1, ClusterTimeOffsetMs: raft.TimeOffset.Milliseconds(),
-		HasClockConflict: raft.HasWallConflict, VoterPlacement: current.snapshot.VoterPlacement(),
+		HasClockConflict: raft.HasWallConflict, LacksSecondDisk: raft.LacksSecondDisk, VoterPlacement: current.snapshot.VoterPlacement(),
 	}
 	if status.Quorum {
 		status.FailureTolerance = uint32(raft.FailureTolerance)
@@ -114,6 +114,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 			Leader: status.Quorum && member.ID == raft.Leader, Reachable: member.Reachable, Ready: member.Ready, Index: member.Index,
 			Suspension: suspensionNames[member.Suspension], RemovalPending: member.RemovalPending, DiskStalled: member.DiskStalled,
 			DataDirectory: member.DataDirectory, HasLostVote: member.HasLostVoter, Standby: member.Role == standbyRole,
+			IsVerifyingDisk: member.IsVerifyingDisk,
 		}
 		if !member.RemovalPending {
 			controllerRegions = append(controllerRegions, member.Region)
@@ -133,7 +134,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	status.ProviderWarnings = append(s.ListProviderWarnings(), listNameWarnings(s.Store.Current())...)
 	status.Warnings = slices.Concat(listWarnings(status), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
 	// The warnings precede this, because such a majority may still renew the lease.
-	if lacksWritableMajority(includeLostVoters(status.Members)) {
+	if raft.LacksSecondDisk || lacksWritableMajority(includeLostVoters(status.Members)) {
 		status.Quorum, status.FailureTolerance = false, 0
 	}
 	status.NextStep = adviseRepair(status)
@@ -211,6 +212,12 @@ func listConsensusWarnings(raft consensus.Status) []string {
 		case member.RemovalPending:
 			warn("controller %s is deleted, but stays in Raft and receives the log until a majority of the other voters is reachable", member.Name)
 		}
+	}
+	if raft.LacksSecondDisk {
+		warn("writes are refused, because each needs two disks, and this controller is the only voter and has no standby that can store them")
+	}
+	if raft.MembershipRecordError != nil {
+		warn("this controller cannot record the members and the cluster epoch in its credentials file: %v", raft.MembershipRecordError)
 	}
 	if raft.AwaitsKeyRevocation {
 		warn("this controller serves nothing until it has revoked the signing keys, because cluster time may have stood still: that needs quorum and a working disk")

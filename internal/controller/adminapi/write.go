@@ -41,6 +41,9 @@ func (s *Server) Commit(ctx context.Context, transaction *apiv1.Transaction) (*a
 }
 
 func (s *Server) commitRequest(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
+	if err := s.checkControllerAdditions(ctx, transaction); err != nil {
+		return nil, err
+	}
 	guards, err := s.checkControllerDeletes(ctx, transaction)
 	if err != nil {
 		return nil, err

@@ -33,6 +33,11 @@ func newEpochDraft(state *replica.Replica, machine StateMachine, credentials *pk
 // Epoch returns the number of the new cluster epoch.
 func (d *EpochDraft) Epoch() uint64 { return d.batch.Metadata.Epoch.Number }
 
+// DescribeMembership returns the record of the new epoch for the credentials file.
+func (d *EpochDraft) DescribeMembership() pki.RaftMembership {
+	return pki.RaftMembership{Index: d.batch.Base.Index, RaftIDs: []uint64{d.batch.Metadata.RaftId}}
+}
+
 // NextIndex returns the index of the next Append.
 func (d *EpochDraft) NextIndex() uint64 { return d.batch.Base.Index + 1 }
 

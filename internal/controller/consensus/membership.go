@@ -124,9 +124,10 @@ func (n *Node) runMembershipWriter() {
 
 func (n *Node) saveMembershipRecord(record core.MembershipRecord) {
 	if n.options.SaveMembership != nil {
-		n.options.SaveMembership(n.ctx, pki.RaftMembership(record))
+		if err := n.options.SaveMembership(pki.RaftMembership(record)); err != nil {
+			n.enqueue(func() { n.core.HandleMembershipError(err) })
+			return
+		}
 	}
-	if n.ctx.Err() == nil {
-		n.enqueue(func() { n.core.HandleMembershipSaved(record) })
-	}
+	n.enqueue(func() { n.core.HandleMembershipSaved(record) })
 }

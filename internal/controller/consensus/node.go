@@ -80,8 +80,8 @@ type Options struct {
 	MaxRevision uint32
 	// QueryRouters asks routers for a report. It may be nil.
 	QueryRouters func(context.Context) map[ids.Router]*wirev1.WitnessReport
-	// SaveMembership returns once record is durable in the file of Credentials, or ctx has ended. It may be nil.
-	SaveMembership func(ctx context.Context, record pki.RaftMembership)
+	// SaveMembership returns nil once record is durable in the file of Credentials. It is repeated after an error. It may be nil.
+	SaveMembership func(record pki.RaftMembership) error
 	// MinCheckpointSize is the least log growth between two snapshots. It defaults to 16 MiB.
 	MinCheckpointSize int
 	Network           nodetransport.Network

@@ -21,11 +21,11 @@ func TestOlderPeerCountsTowardNoMajority(t *testing.T) {
 		older.start()
 	}
 	restart(0)
-	waitUntil(t, "the older member hears the current one", func() bool { return older.node().Status().Members[0].Reachable })
+	waitUntil(t, "the older member hears the current one", func() bool { return older.node().Status().Members[0].Index > 0 })
 	// An accepted peer would be reachable after one of its four statuses a second.
 	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if current.node().Status().Members[1].Reachable {
-			t.Fatal("the member with max_revision=0 is reachable")
+		if member := current.node().Status().Members[1]; member.Reachable || member.Index > 0 {
+			t.Fatal("the status of the member with max_revision=0 was accepted")
 		}
 	}
 	_, err := current.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"), 0)

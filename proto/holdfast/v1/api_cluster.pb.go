@@ -160,6 +160,8 @@ type ClusterStatus struct {
 	NextStep string `protobuf:"bytes,22,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	// Whether cluster time cannot start, because no router knows it and no two wall clocks agree.
 	HasClockConflict bool `protobuf:"varint,80,opt,name=has_clock_conflict,json=hasClockConflict,proto3" json:"has_clock_conflict,omitempty"`
+	// Whether the controller is the only voter, and refuses writes because no other controller can store them.
+	LacksSecondDisk bool `protobuf:"varint,220,opt,name=lacks_second_disk,json=lacksSecondDisk,proto3" json:"lacks_second_disk,omitempty"`
 	// The caller's name, and its role: admin, helpdesk or viewer. Both are empty on the local socket.
 	Caller     string `protobuf:"bytes,23,opt,name=caller,proto3" json:"caller,omitempty"`
 	CallerRole string `protobuf:"bytes,24,opt,name=caller_role,json=callerRole,proto3" json:"caller_role,omitempty"`
@@ -355,6 +357,13 @@ func (x *ClusterStatus) GetNextStep() string {
 func (x *ClusterStatus) GetHasClockConflict() bool {
 	if x != nil {
 		return x.HasClockConflict
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetLacksSecondDisk() bool {
+	if x != nil {
+		return x.LacksSecondDisk
 	}
 	return false
 }
@@ -631,6 +640,8 @@ type MemberStatus struct {
 	HasLostVote bool `protobuf:"varint,81,opt,name=has_lost_vote,json=hasLostVote,proto3" json:"has_lost_vote,omitempty"`
 	// Whether the member's credentials file lists a later membership than its data directory, which is therefore an old copy. It is set like lease.
 	HasOldMembership bool `protobuf:"varint,82,opt,name=has_old_membership,json=hasOldMembership,proto3" json:"has_old_membership,omitempty"`
+	// Whether the member has just started and may not vote yet. If that lasts, suspension becomes unverified_disk.
+	IsVerifyingDisk bool `protobuf:"varint,83,opt,name=is_verifying_disk,json=isVerifyingDisk,proto3" json:"is_verifying_disk,omitempty"`
 	// Whether the member serves and receives the log, but voter_placement keeps it from voting.
 	Standby       bool `protobuf:"varint,210,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -796,6 +807,13 @@ func (x *MemberStatus) GetHasLostVote() bool {
 func (x *MemberStatus) GetHasOldMembership() bool {
 	if x != nil {
 		return x.HasOldMembership
+	}
+	return false
+}
+
+func (x *MemberStatus) GetIsVerifyingDisk() bool {
+	if x != nil {
+		return x.IsVerifyingDisk
 	}
 	return false
 }
@@ -2111,7 +2129,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\"\x12\n" +
-	"\x10GetStatusRequest\"\xae\t\n" +
+	"\x10GetStatusRequest\"\xdb\t\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2137,7 +2155,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\x12#\n" +
 	"\rdoubt_warning\x182 \x01(\tR\fdoubtWarning\x12\x1b\n" +
 	"\tnext_step\x18\x16 \x01(\tR\bnextStep\x12,\n" +
-	"\x12has_clock_conflict\x18P \x01(\bR\x10hasClockConflict\x12\x16\n" +
+	"\x12has_clock_conflict\x18P \x01(\bR\x10hasClockConflict\x12+\n" +
+	"\x11lacks_second_disk\x18\xdc\x01 \x01(\bR\x0flacksSecondDisk\x12\x16\n" +
 	"\x06caller\x18\x17 \x01(\tR\x06caller\x12\x1f\n" +
 	"\vcaller_role\x18\x18 \x01(\tR\n" +
 	"callerRole\x12.\n" +
@@ -2158,7 +2177,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
-	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xe8\x04\n" +
+	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\x94\x05\n" +
 	"\fMemberStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2181,7 +2200,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\fdisk_stalled\x18F \x01(\bR\vdiskStalled\x12%\n" +
 	"\x0edata_directory\x18P \x01(\tR\rdataDirectory\x12\"\n" +
 	"\rhas_lost_vote\x18Q \x01(\bR\vhasLostVote\x12,\n" +
-	"\x12has_old_membership\x18R \x01(\bR\x10hasOldMembership\x12\x19\n" +
+	"\x12has_old_membership\x18R \x01(\bR\x10hasOldMembership\x12*\n" +
+	"\x11is_verifying_disk\x18S \x01(\bR\x0fisVerifyingDisk\x12\x19\n" +
 	"\astandby\x18\xd2\x01 \x01(\bR\astandby\"/\n" +
 	"\x15TransferLeaderRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"0\n" +

@@ -83,6 +83,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.DoubtWarning = m.DoubtWarning
 	r.NextStep = m.NextStep
 	r.HasClockConflict = m.HasClockConflict
+	r.LacksSecondDisk = m.LacksSecondDisk
 	r.Caller = m.Caller
 	r.CallerRole = m.CallerRole
 	r.Network = m.Network.CloneVT()
@@ -217,6 +218,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.DataDirectory = m.DataDirectory
 	r.HasLostVote = m.HasLostVote
 	r.HasOldMembership = m.HasOldMembership
+	r.IsVerifyingDisk = m.IsVerifyingDisk
 	r.Standby = m.Standby
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -821,6 +823,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.PlacementAdvice != that.PlacementAdvice {
 		return false
 	}
+	if this.LacksSecondDisk != that.LacksSecondDisk {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -982,6 +987,9 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 		return false
 	}
 	if this.HasOldMembership != that.HasOldMembership {
+		return false
+	}
+	if this.IsVerifyingDisk != that.IsVerifyingDisk {
 		return false
 	}
 	if this.Standby != that.Standby {
@@ -1691,6 +1699,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksSecondDisk {
+		i--
+		if m.LacksSecondDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.PlacementAdvice) > 0 {
 		i -= len(m.PlacementAdvice)
 		copy(dAtA[i:], m.PlacementAdvice)
@@ -2157,6 +2177,18 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.IsVerifyingDisk {
+		i--
+		if m.IsVerifyingDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.HasOldMembership {
 		i--
@@ -3603,6 +3635,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LacksSecondDisk {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3739,6 +3774,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasOldMembership {
+		n += 3
+	}
+	if m.IsVerifyingDisk {
 		n += 3
 	}
 	if m.Standby {
@@ -5256,6 +5294,26 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.PlacementAdvice = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSecondDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSecondDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6165,6 +6223,26 @@ func (m *MemberStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasOldMembership = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVerifyingDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVerifyingDisk = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)

@@ -89,7 +89,7 @@ func (c *Core) answerCatchUp(sender *peer, request *peerv1.CatchUpRequest) {
 	after, reply := position{request.GetAfterIndex(), request.GetAfterTerm()}, new(peerv1.CatchUpReply)
 	switch {
 	// Only a recent Status shows that the sender's history is a prefix of this one.
-	case after.index >= c.served.Index || !c.isReachable(sender):
+	case after.index >= c.served.Index || !c.hasRecentStatus(sender):
 	case after.index < c.history.base.index:
 		reply.NeedsSnapshot = true
 	case c.history.findAtOrBefore(after.index) != after:

@@ -81,7 +81,7 @@ func (c *Core) observePeerTime(sender *peer, peerTime int64, peerUptime time.Dur
 	// Lost ticks and a restart of the sender only lower what its uptime confirms.
 	confirmed := max(c.config.Clock.Wall().UnixNano(), sender.uptimeOrigin+int64(peerUptime)) - int64(c.now)
 	for _, other := range c.peers {
-		if other != sender && c.isReachable(other) {
+		if other != sender && c.hasRecentStatus(other) {
 			confirmed = max(confirmed, other.timeOrigin)
 		}
 	}
@@ -197,7 +197,7 @@ func confirmEachOther(a, b int64) bool { return time.Duration(a-b).Abs() < maxCl
 func (c *Core) listWalls() []int64 {
 	walls := append(make([]int64, 0, 8), c.config.Clock.Wall().UnixNano())
 	for _, peer := range c.peers {
-		if c.isReachable(peer) {
+		if c.hasRecentStatus(peer) {
 			walls = append(walls, c.advanceWall(peer.status.WallMs, peer.heardAt))
 		}
 	}

@@ -43,6 +43,10 @@ type Config struct {
 	MaxRevision uint32
 	// SavedMembership is the last Effects.SaveMembership of an earlier process.
 	SavedMembership MembershipRecord
+	// MinVoterCount is the number of voters down to which one that has no standby is demoted, once no reachable member has had
+	// a message from it for DemotionTimeout. See journal/voter-demotion.md.
+	MinVoterCount   int
+	DemotionTimeout time.Duration
 	// DataDirectory is shown to the operator.
 	DataDirectory string
 }
@@ -91,7 +95,7 @@ type Effects struct {
 	QueryRouters bool
 	// Peers, if not nil, replaces the controllers that the transport accepts and dials.
 	Peers []*wirev1.ControllerInfo
-	// SaveMembership, if set, is stored durably outside the data directory, which ends with HandleMembershipSaved.
+	// SaveMembership, if set, is stored durably outside the data directory, which ends with HandleMembershipSaved or HandleMembershipError.
 	SaveMembership *MembershipRecord
 	// RevokeKeys, if nonzero, asks for a write that revokes every signing key, which ends with HandleKeysRevoked. It replaces an earlier request.
 	RevokeKeys uint64
@@ -205,7 +209,7 @@ func (c *Core) Tick() {
 	c.readClock()
 	c.uptime += TickInterval
 	if c.now.Sub(c.tickedAt) >= minPauseDuration {
-		c.resumedAt = c.now
+		c.observePause()
 	}
 	c.recordTickGap(c.now.Sub(c.tickedAt))
 	c.tickedAt = c.now
@@ -313,6 +317,7 @@ func (c *Core) submitTask(task Task, continuation func()) {
 // Flush returns the effects of the inputs since the last Flush.
 func (c *Core) Flush() Effects {
 	c.readClock()
+	c.acknowledgeOwnAppend()
 	for c.raft != nil {
 		c.startRound()
 		c.forwardWrites()

@@ -34,6 +34,17 @@ const (
 	resumeTimeout = 200 * time.Millisecond
 )
 
+// observePause starts a resumeTimeout, unless quorum was already missing at the start of the previous one.
+// A process that lacks CPU pauses again within each, and would otherwise refuse nothing.
+func (c *Core) observePause() {
+	lastContactAt := max(c.getMajorityHeardAt(), c.renewal.quorumAt)
+	hadNoMajority := lastContactAt < c.resumedAt.Add(-quorumTimeout)
+	hadNoProof := c.renewal.quorumAt < c.resumedAt.Add(-maxElectionDuration)
+	if !hadNoMajority && !hadNoProof {
+		c.resumedAt = c.now
+	}
+}
+
 // expireRequests ends the requests that have run out of time, and repeats writes that may be lost.
 func (c *Core) expireRequests() {
 	state := &c.requests
@@ -141,6 +152,8 @@ func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit ti
 			// Only this member is blocked, so another can tell the outcome.
 			err.RetryAfter = busyRoundInterval
 		}
+	case c.lacksSecondDisk():
+		err = apierror.New(apierror.OutcomeUnknown, "the last controller beside the only voter failed while the write was in flight; it may commit later")
 	case elapsed >= MaxWriteDuration:
 		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)
 	case c.raft != nil && c.getTerm() == request.forwardTerm && c.now.Sub(request.changedAt) < forwardRetryDelay:

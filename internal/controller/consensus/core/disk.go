@@ -109,7 +109,7 @@ func (c *Core) lacksWritableMajority(isUnusable func(*peerv1.Status) bool) bool 
 			return isUnusable(own)
 		}
 		peer := c.findPeer(getController(member.RaftId))
-		return c.isReachable(peer) && isUnusable(peer.status)
+		return c.hasRecentStatus(peer) && isUnusable(peer.status)
 	}
 	isWritable := func(member *peerv1.Member) bool {
 		return !hasUnusableDisk(member) && c.now.Sub(c.getLastHeard(member.RaftId)) < inFlightTimeout

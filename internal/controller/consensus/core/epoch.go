@@ -100,7 +100,7 @@ func (c *Core) enterEpoch(epoch *wirev1.ClusterEpoch, raftID uint64, base positi
 	c.joinToken, c.catchUp.retryAt, c.nextStatusAt = c.drawNonce(), c.now, c.now
 	c.replaceLog(base, membership)
 	for _, peer := range c.peers {
-		peer.status, peer.index = nil, 0
+		peer.status, peer.index, peer.lostRaftID = nil, 0, 0
 		peer.testimony = testimony{}
 	}
 }

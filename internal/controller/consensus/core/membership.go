@@ -94,32 +94,44 @@ func (c *Core) countSpareVoters(excluded *peerv1.Member) int {
 }
 
 // CheckRemoval returns an error if the voters that remain without the named controllers
-// have no reachable majority. The leader would then keep them as voters. Otherwise it returns the voters on which the removal depends.
+// have no reachable majority, or are one beside other controllers. The leader would then keep them as voters. Otherwise it returns the voters on which the removal depends.
 func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, err error) {
 	c.readClock()
-	removesVoter := false
+	var vacatedRegions []string
 	var reachable, unreachable []string
 	for _, member := range c.log.membership.GetMembers() {
 		switch controller := c.findDesired(member); {
 		case controller == nil || member.Learner:
 		case slices.Contains(names, controller.Name):
-			removesVoter = true
+			vacatedRegions = append(vacatedRegions, controller.Region)
 		case c.isIntact(member) && !c.hasStalledDisk(member):
 			reachable, required = append(reachable, controller.Name), append(required, controller)
 		default:
 			unreachable = append(unreachable, controller.Name)
 		}
 	}
-	isRemaining := func(controller *wirev1.ControllerInfo) bool { return !slices.Contains(names, controller.Name) }
+	isRemoved := func(controller *wirev1.ControllerInfo) bool { return slices.Contains(names, controller.Name) }
+	remaining := slices.DeleteFunc(slices.Clone(c.served.Controllers), isRemoved)
 	switch {
 	// The state machine refuses to remove the last controller.
-	case !removesVoter || !slices.ContainsFunc(c.served.Controllers, isRemaining):
+	case len(vacatedRegions) == 0 || len(remaining) == 0:
 		return nil, nil
 	case len(reachable)+len(unreachable) == 0:
 		return nil, apierror.New(apierror.Conflict, "removing %q would leave no voter; start another controller, and wait until `cluster status` shows that it votes", names)
 	case len(reachable) <= len(unreachable):
 		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority: reachable_voters=%q unreachable_voters=%q; first start or remove a voter that is unreachable or has a stalled disk",
 			names, reachable, unreachable)
+	case len(reachable) < minPlacedVoterCount && len(remaining) > 1:
+		i := slices.IndexFunc(c.log.membership.Members, func(member *peerv1.Member) bool {
+			controller := c.findDesired(member)
+			isCandidate := member.Learner && controller != nil && !isRemoved(controller)
+			return isCandidate && slices.Contains(vacatedRegions, controller.Region) && c.isServing(member)
+		})
+		if i < 0 {
+			return nil, apierror.New(apierror.Conflict, "removing %q would leave %q as the only voter beside other controllers; "+
+				"first start a controller that can replace it and wait until `cluster status` shows that as ready, or remove the controllers that do not vote", names, reachable[0])
+		}
+		required = append(required, c.findDesired(c.log.membership.Members[i]))
 	}
 	return required, nil
 }
@@ -184,15 +196,15 @@ func (c *Core) reconcileMembers() {
 	}
 	for _, member := range c.log.membership.Members {
 		id := getController(member.RaftId)
-		peer := c.findPeer(id)
 		switch {
 		case id == c.config.Self:
 		case findController(c.served.Controllers, id) == nil:
-			if c.countSpareVoters(member) >= 0 {
+			if c.countSpareVoters(member) >= 0 && !c.leavesVoterBesideLearners(member) {
 				c.proposeMembership(raftpb.ConfChangeRemoveNode, member)
 				return
 			}
-		case c.isReachable(peer) && peer.status.JoinToken != 0 && peer.status.JoinToken != member.JoinToken:
+		case c.requestsNewRaftID(member):
+			c.findPeer(id).lostRaftID = member.RaftId
 			c.proposeMembership(raftpb.ConfChangeRemoveNode, member)
 			return
 		}
@@ -208,6 +220,18 @@ func (c *Core) reconcileMembers() {
 		}
 	}
 	c.placeVoters()
+}
+
+// requestsNewRaftID reports whether member's controller is reachable, and has lost the Raft ID of member.
+func (c *Core) requestsNewRaftID(member *peerv1.Member) bool {
+	peer := c.findPeer(getController(member.RaftId))
+	return c.isReachable(peer) && peer.status.JoinToken != 0 && peer.status.JoinToken != member.JoinToken
+}
+
+// leavesVoterBesideLearners reports whether the removal of member would leave one voter, and a learner. Raft would then
+// commit the entries that only that voter has stored, so a promotion must come first.
+func (c *Core) leavesVoterBesideLearners(member *peerv1.Member) bool {
+	return !member.Learner && c.countVoters(isAnyMember) == minPlacedVoterCount && slices.ContainsFunc(c.listEligibleMembers(), (*peerv1.Member).GetLearner)
 }
 
 // transferToCurrentVoter starts a transfer to a current voter that matches, and reports whether there is one.

@@ -30,6 +30,8 @@ type peer struct {
 	heardAt clock.Instant
 	// currentAt is the uptime at the last Status with quorum and a working disk.
 	currentAt time.Duration
+	// observedAt is the uptime at the last Status that the peer sent, or whose sender had a recent message from it.
+	observedAt time.Duration
 	// messageAt is when the last message of any kind arrived.
 	messageAt clock.Instant
 	// index is the peer's served index, which Applied raises between two Statuses.
@@ -42,6 +44,8 @@ type peer struct {
 
 	// isDisconnected means that the peer's control connection has ended since its last Status.
 	isDisconnected bool
+	// lostRaftID is the last Raft ID of the peer whose removal this member has proposed in this cluster epoch, because the peer asked for another.
+	lostRaftID uint64
 	// rival means that the peer's last Status had another epoch of the same number.
 	rival bool
 
@@ -61,8 +65,24 @@ type peer struct {
 	wallMs      int64
 }
 
-func (c *Core) isReachable(peer *peer) bool {
+// hasRecentStatus reports whether peer.status describes a running peer. That peer may receive nothing from this member.
+func (c *Core) hasRecentStatus(peer *peer) bool {
 	return peer != nil && peer.status != nil && c.now.Sub(peer.heardAt) < peerTimeout
+}
+
+// isReachable reports whether messages pass in both directions. Every step that needs an answer from peer requires that.
+func (c *Core) isReachable(peer *peer) bool {
+	return c.hasRecentStatus(peer) && !slices.Contains(peer.status.SilentIds, uint32(c.config.Self))
+}
+
+// listSilentIDs returns Status.silent_ids.
+func (c *Core) listSilentIDs() (silentIDs []uint32) {
+	for _, peer := range c.peers {
+		if peer.status == nil || c.now.Sub(peer.messageAt) >= peerTimeout {
+			silentIDs = append(silentIDs, uint32(peer.id))
+		}
+	}
+	return silentIDs
 }
 
 func (c *Core) findPeer(id ids.Controller) *peer {
@@ -183,11 +203,15 @@ func (c *Core) sendStatus(receiver *peer) {
 		Term:               c.disk.hardState.Term,
 		Suspension:         c.getSuspension(),
 		MaxRevision:        c.config.MaxRevision,
-		NeedsStalledDisk:   len(c.listBlockingVoters()) > 0,
+		NeedsStalledDisk:   c.isCommitBlocked(),
 
 		HasRenewedSinceStart: c.renewal.hasRenewedSinceStart,
 		Voters:               c.describeVoters(),
 		Starved:              c.isStarved(),
+		SilentIds:            c.listSilentIDs(),
+		CommittedVoters:      c.describeCommittedVoters(),
+		IsSoleVoter:          c.isSoleVoter(),
+		IsVerifyingDisk:      c.isVerifyingDisk(),
 	}
 	status.MembershipIndex, status.MemberIds = c.getLatestMembership()
 	if !status.Quorum {
@@ -206,12 +230,17 @@ func (c *Core) sendStatus(receiver *peer) {
 }
 
 func (c *Core) handleStatus(sender *peer, status *peerv1.Status) {
-	wasReachable := c.isReachable(sender)
+	hadRecentStatus := c.hasRecentStatus(sender)
 	sender.recordTestimony(status)
 	sender.status, sender.heardAt, sender.index = status, c.now, status.Index
 	sender.isDisconnected = false
-	if status.Quorum && !status.DiskStalled {
+	if status.Quorum && !status.DiskStalled && c.isReachable(sender) {
 		sender.currentAt = c.uptime
+	}
+	for _, other := range c.peers {
+		if other == sender || !slices.Contains(status.SilentIds, uint32(other.id)) {
+			other.observedAt = c.uptime
+		}
 	}
 	c.compareHistories(sender, status)
 	if !c.isDiverged() {
@@ -220,7 +249,7 @@ func (c *Core) handleStatus(sender *peer, status *peerv1.Status) {
 		c.verifyDisk()
 		c.observePeerIndex(sender, status.Index)
 	}
-	if !wasReachable {
+	if !hadRecentStatus || !c.isReachable(sender) {
 		c.sendStatus(sender)
 	}
 }

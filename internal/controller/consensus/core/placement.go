@@ -2,9 +2,11 @@ package core
 
 // With HasVoterPerRegion the leader keeps one voter in each region, and the other controllers as learners. It only
 // proposes Raft's single changes. No change gives a region a second voter, so a dead voter is demoted before its standby is
-// promoted: if that region is lost between the two, the others still have quorum.
+// promoted: if that region is lost between the two, the others still have quorum. Without such a replacement, a voter
+// keeps its vote for as long as any member has messages from it.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 )
 
 const (
-	// voterFailureTimeout is how long a voter may be without a current lease or a working disk before it is demoted. It exceeds a restart.
+	// voterFailureTimeout is how long a voter may be without a current lease or a working disk before a standby replaces it. It exceeds a restart.
 	voterFailureTimeout = 5 * time.Second
 	// minPlacedVoterCount keeps each write on two disks.
 	minPlacedVoterCount = 2
@@ -61,12 +63,28 @@ func (c *Core) isDueForPromotion(member *peerv1.Member) bool {
 		return false
 	}
 	isNeeded := !c.served.HasVoterPerRegion || c.countVotersByRegion()[controller.Region] == 0
-	return isNeeded && c.isCurrent(member) && c.isMembershipSaved()
+	return isNeeded && c.canPromote(member)
 }
 
+func (c *Core) canPromote(member *peerv1.Member) bool {
+	return member.Learner && c.isCurrent(member) && c.allowsPromotion()
+}
+
+// isFailedVoter reports whether member is a voter that a standby can replace, or that every reachable member has lost.
 func (c *Core) isFailedVoter(member *peerv1.Member) bool {
-	peer := c.findPeer(getController(member.RaftId))
-	return peer != nil && c.uptime-max(peer.currentAt, c.election.electedAt) >= voterFailureTimeout && c.canDemote(member)
+	peer, controller := c.findPeer(getController(member.RaftId)), c.findDesired(member)
+	if peer == nil || controller == nil || !c.canDemote(member) {
+		return false
+	}
+	hasLasted := func(since, timeout time.Duration) bool { return c.uptime-max(since, c.election.electedAt) >= timeout }
+	hasReplacement := slices.ContainsFunc(c.log.membership.Members, func(other *peerv1.Member) bool {
+		return c.findDesired(other).GetRegion() == controller.Region && c.canPromote(other)
+	})
+	if hasReplacement {
+		return hasLasted(peer.currentAt, voterFailureTimeout)
+	}
+	return c.countVoters(isAnyMember) > cmp.Or(c.config.MinVoterCount, minPlacedRegionCount) &&
+		hasLasted(peer.observedAt, cmp.Or(c.config.DemotionTimeout, voterFailureTimeout))
 }
 
 // isSurplus reports whether member should become a standby: a second voter of its region, or a learner that awaits no promotion.
@@ -118,13 +136,38 @@ func (c *Core) describeVoters() *peerv1.Voters {
 	return &peerv1.Voters{ControllerIds: slices.Compact(controllerIDs), LacksMajority: !c.hasReachableMajority()}
 }
 
-// findLaterVoters returns the voters of the reachable peer with the latest configuration, or nil unless that is ahead of this member.
-// A voter that was demoted while it was away still counts itself, and no leader may be left to tell it.
+// describeCommittedVoters returns Status.committed_voters.
+func (c *Core) describeCommittedVoters() *peerv1.Voters {
+	return &peerv1.Voters{ControllerIds: c.listVoterIDs(), LacksMajority: !c.hasReachableMajority()}
+}
+
+// listVoterIDs returns the sorted controller IDs of the voters.
+func (c *Core) listVoterIDs() (controllerIDs []uint32) {
+	for _, member := range c.log.membership.GetMembers() {
+		if !member.Learner {
+			controllerIDs = append(controllerIDs, uint32(getController(member.RaftId)))
+		}
+	}
+	slices.Sort(controllerIDs)
+	return controllerIDs
+}
+
+// getReportedVoters returns the voters in status, or nil if its sender has no standby and the same voters as this member.
+func (c *Core) getReportedVoters(status *peerv1.Status) *peerv1.Voters {
+	committedIDs := status.CommittedVoters.GetControllerIds()
+	if len(status.Voters.GetControllerIds()) > 0 || len(committedIDs) == 0 || slices.Equal(committedIDs, c.listVoterIDs()) {
+		return status.Voters
+	}
+	return status.CommittedVoters
+}
+
+// findLaterVoters returns the voters of the running peer with the latest configuration, or nil unless that is ahead of this member.
+// A member that was away during a change still counts the earlier voters, and no leader may be left to tell it.
 func (c *Core) findLaterVoters() (voters *peerv1.Voters) {
 	latestIndex := c.log.scheduled.index
 	for _, peer := range c.peers {
-		if c.isReachable(peer) && peer.status.MembershipIndex > latestIndex {
-			latestIndex, voters = peer.status.MembershipIndex, peer.status.Voters
+		if c.hasRecentStatus(peer) && peer.status.MembershipIndex > latestIndex {
+			latestIndex, voters = peer.status.MembershipIndex, c.getReportedVoters(peer.status)
 		}
 	}
 	return voters
@@ -136,6 +179,6 @@ func (c *Core) applyLaterRole(member *peerv1.Member, heldRaftID uint64) *peerv1.
 	if member == nil || len(voterIDs) == 0 || c.hasQuorum() {
 		return member
 	}
-	isStandby := !slices.Contains(voterIDs, uint32(getController(member.RaftId)))
-	return &peerv1.Member{RaftId: max(member.RaftId, heldRaftID), Learner: isStandby, Standby: isStandby}
+	isLearner := !slices.Contains(voterIDs, uint32(getController(member.RaftId)))
+	return &peerv1.Member{RaftId: max(member.RaftId, heldRaftID), Learner: isLearner, Standby: isLearner && (member.Standby || c.served.HasVoterPerRegion)}
 }

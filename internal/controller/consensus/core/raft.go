@@ -38,6 +38,8 @@ type electionState struct {
 	ballot    ballot
 	// hasYielded means that the last campaign was given up for a rival's.
 	hasYielded bool
+	// ownAppend is the leader's last MsgAppResp to itself, until Raft has had all of it.
+	ownAppend *raftpb.Message
 }
 
 // getController returns the controller that holds or held raftID.
@@ -83,6 +85,7 @@ func (c *Core) stopRaft() {
 	// A later cluster epoch may never reach the term that an unapplied round waits for.
 	c.renewal.rounds, c.renewal.unapplied = nil, nil
 	c.election.leader, c.election.isLeader, c.election.ballot = 0, false, ballot{}
+	c.election.ownAppend = nil
 }
 
 func (c *Core) getTerm() uint64 { return c.raft.BasicStatus().GetTerm() }
@@ -239,7 +242,12 @@ func (c *Core) handleReady(ready raft.Ready) {
 
 func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	if message.GetTo() == c.disk.metadata.RaftId {
-		_ = c.raft.Step(message)
+		if message.GetType() == raftpb.MsgAppResp {
+			c.election.ownAppend = message
+			c.acknowledgeOwnAppend()
+		} else {
+			_ = c.raft.Step(message)
+		}
 		return
 	}
 	receiver := c.findPeer(getController(message.GetTo()))

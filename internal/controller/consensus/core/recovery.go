@@ -170,9 +170,12 @@ func (c *Core) listBlockingVoters() (stalled []*wirev1.ControllerInfo) {
 	return stalled
 }
 
-// hasBlockedLeader reports whether there is a leader, and both it and this member find that a commit needs a stalled disk.
+// isCommitBlocked reports whether the reachable voters are a majority, but lack the disks for a commit.
+func (c *Core) isCommitBlocked() bool { return len(c.listBlockingVoters()) > 0 || c.lacksSecondDisk() }
+
+// hasBlockedLeader reports whether there is a leader, and both it and this member find that nothing can commit.
 func (c *Core) hasBlockedLeader() bool {
-	if c.election.leader == raft.None || len(c.listBlockingVoters()) == 0 {
+	if c.election.leader == raft.None || !c.isCommitBlocked() {
 		return false
 	}
 	leader := c.findPeer(getController(c.election.leader))
@@ -202,10 +205,10 @@ func (c *Core) checkQuorumLost() error {
 		return nil
 	}
 	if c.election.leader != raft.None || c.hasQuorum() ||
-		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
+		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.hasRecentStatus(peer) && peer.status.Quorum }) {
 		return apierror.New(apierror.Conflict, "recovery is refused because a leader is reachable")
 	}
-	if len(c.listBlockingVoters()) > 0 || c.findLaterVoters().GetLacksMajority() {
+	if c.isCommitBlocked() || c.findLaterVoters().GetLacksMajority() {
 		return nil
 	}
 	if c.countSpareVoters(nil) >= 0 {
@@ -443,7 +446,7 @@ func (c *Core) describeRecovery(tail []*peerv1.Entry, source ids.Controller, end
 	for _, controller := range controllers {
 		if id := ids.Controller(controller.Id); !slices.Contains(c.recovery.survivors, id) {
 			report.Excluded = append(report.Excluded, controller.Name)
-			if c.isReachable(c.findPeer(id)) {
+			if c.hasRecentStatus(c.findPeer(id)) {
 				report.ReachableExcluded = append(report.ReachableExcluded, controller.Name)
 			}
 		}

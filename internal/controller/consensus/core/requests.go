@@ -146,7 +146,7 @@ func (c *Core) hasExpiredResults() bool {
 
 // observeOutageEnd runs at each proof of quorum, before it renews the lease.
 func (c *Core) observeOutageEnd() {
-	if c.isDiskStalled() || c.lacksWritableMajority((*peerv1.Status).GetDiskStalled) {
+	if c.isDiskStalled() || c.lacksWritableMajority((*peerv1.Status).GetDiskStalled) || c.lacksSecondDisk() {
 		return
 	}
 	state, nowMs := &c.requests, c.getClusterTime()/int64(time.Millisecond)
@@ -178,7 +178,7 @@ func (c *Core) explainRefusal(waitDuration time.Duration) *apierror.Error {
 	if c.isDiverged() {
 		return c.explainDivergence()
 	}
-	if !c.isReady() && slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
+	if !c.isReady() && slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.hasRecentStatus(peer) && peer.status.Quorum }) {
 		return apierror.New(apierror.NotReady, "the controller is joining the cluster")
 	}
 	if c.countSpareVoters(nil) >= 0 {
@@ -209,6 +209,7 @@ func (c *Core) finishRequest(request *openRequest, response Response) {
 func (c *Core) releaseRequests(confirmed round) {
 	state := &c.requests
 	lacksWritableMajority := len(state.unproved) > 0 && c.lacksWritableMajority((*peerv1.Status).GetDiskStalled)
+	lacksSecondDisk := len(state.unproved) > 0 && c.lacksSecondDisk()
 	for len(state.unproved) > 0 && state.unproved[0].firstRound <= confirmed.sequence {
 		request := state.unproved[0]
 		state.unproved = state.unproved[1:]
@@ -221,6 +222,8 @@ func (c *Core) releaseRequests(confirmed round) {
 			c.finishRequest(request, Response{Err: apierror.New(apierror.NotReady, "the controller's disk is full or stalled, and the write entered no log")})
 		case lacksWritableMajority:
 			c.finishRequest(request, Response{Err: apierror.New(apierror.NoQuorum, "no majority can store the write, because a disk is full or stalled (see `cluster status`)")})
+		case lacksSecondDisk:
+			c.finishRequest(request, Response{Err: apierror.New(apierror.NoQuorum, "a write needs two disks, and the only voter cannot rely on any other controller (see `cluster status`)")})
 		default:
 			c.startWrite(request)
 		}

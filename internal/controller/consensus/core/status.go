@@ -32,6 +32,8 @@ type MemberStatus struct {
 	Index uint64
 	// Suspension is why a reachable member takes no part in Raft.
 	Suspension peerv1.Suspension
+	// IsVerifyingDisk means that a reachable member has just started, and may not vote yet.
+	IsVerifyingDisk bool
 	// RemovalPending means that the controller is deleted, and still a member of Raft.
 	RemovalPending bool
 	// HasRivalEpoch means that the controller's last Status had another cluster epoch of the same number.
@@ -52,6 +54,10 @@ type Status struct {
 	IsFirstStart, IsDiskRolledBack bool
 	// HasOldMembership means that the disk lacks a change of members that Config.SavedMembership holds.
 	HasOldMembership bool
+	// MembershipRecordError is why the last Effects.SaveMembership failed, or nil.
+	MembershipRecordError error
+	// LacksSecondDisk means that this controller is the only voter, and commits nothing until it reaches a learner.
+	LacksSecondDisk bool
 	// FailureTolerance is how many more voters may fail. It is negative without a majority.
 	FailureTolerance int
 	Members          []MemberStatus
@@ -75,6 +81,8 @@ func (c *Core) Status() Status {
 		Divergence: c.describeDivergence(), TimeOffset: c.measureTimeOffset(),
 		AwaitsKeyRevocation: c.awaitsKeyRevocation(),
 		HasWallConflict:     c.time.hasWallConflict && c.time.source != timeFromCluster,
+
+		MembershipRecordError: c.record.err, LacksSecondDisk: c.lacksSecondDisk(),
 	}
 	for _, controller := range c.listControllers() {
 		id := ids.Controller(controller.Id)
@@ -85,12 +93,14 @@ func (c *Core) Status() Status {
 			entry.Reachable, entry.Ready, entry.Index, raftID = true, c.isReady(), c.served.Index, c.disk.metadata.RaftId
 			entry.Suspension, entry.DiskStalled = c.getSuspension(), status.DiskStalled
 			entry.MaxRevision, entry.DataDirectory = c.config.MaxRevision, c.config.DataDirectory
+			entry.IsVerifyingDisk = c.isVerifyingDisk()
 		} else if peer := c.findPeer(id); peer != nil && peer.status != nil {
 			entry.Reachable, entry.Index, raftID = c.isReachable(peer) && !peer.isDisconnected, peer.index, peer.status.RaftId
 			entry.Ready = entry.Reachable && peer.status.Ready
 			if entry.Reachable {
 				entry.Suspension, entry.DiskStalled = peer.status.Suspension, peer.status.DiskStalled
 				entry.MaxRevision, entry.DataDirectory = peer.status.MaxRevision, peer.status.DataDirectory
+				entry.IsVerifyingDisk = peer.status.IsVerifyingDisk
 			}
 		}
 		entry.RemovalPending = len(c.served.Controllers) > 0 && findController(c.served.Controllers, id) == nil

@@ -3,6 +3,7 @@ package core
 // A token expires by cluster time, so it outlives its lifetime if that time stands still or steps back. A member that
 // cannot rule this out has every signing key revoked. Until then it serves nothing, and gives no peer its time.
 // A revocation needs quorum, so a member without a leader postpones it: one wrong clock must not silence a survivor.
+// The cause is stored, so that it outlasts a restart.
 
 import (
 	"time"
@@ -24,10 +25,6 @@ type tokenExpiryState struct {
 	renewedAt    clock.Instant
 	// requested is the last Effects.RevokeKeys of this process.
 	requested uint64
-	// stepBack is the last step back of servedOrigin for which no revocation has been required yet.
-	stepBack time.Duration
-	// wallSuspicion is how far this member's wall clock found cluster time behind after a reboot, until the peers' clocks have had their say.
-	wallSuspicion time.Duration
 }
 
 func (c *Core) awaitsKeyRevocation() bool { return c.disk.metadata.KeyRevocation != 0 }
@@ -61,18 +58,19 @@ func exceedsClockError(lost, age time.Duration) bool {
 
 // checkTokenExpiry runs at each Flush, before the driver reads LeaseRecord.
 func (c *Core) checkTokenExpiry() {
-	state, origin := &c.tokenExpiry, c.LeaseRecord().TimeOrigin
+	state, metadata, origin := &c.tokenExpiry, c.disk.metadata, c.LeaseRecord().TimeOrigin
 	if !origin.IsZero() {
 		if lost := state.servedOrigin.Sub(origin); exceedsClockError(lost, c.now.Sub(state.renewedAt)) {
-			state.stepBack = lost
+			metadata.TimeStepBackNs = int64(lost)
+			c.markMetadataDirty()
 		}
 		if state.servedOrigin, state.renewedAt = origin, c.now; c.renewal.renewed {
 			state.renewedAt = c.renewal.renewedAt
 		}
 	}
-	if state.stepBack != 0 && c.election.leader != raft.None {
-		c.requireKeyRevocation("this controller's cluster time has stepped back", "step", state.stepBack.Round(time.Millisecond))
-		state.stepBack = 0
+	if metadata.TimeStepBackNs != 0 && c.election.leader != raft.None {
+		c.requireKeyRevocation("this controller's cluster time has stepped back", "step", time.Duration(metadata.TimeStepBackNs).Round(time.Millisecond))
+		metadata.TimeStepBackNs = 0
 	}
 }
 
@@ -91,17 +89,19 @@ func (c *Core) suspectLostTime() {
 	}
 	wallAge, age := time.Duration(c.config.Clock.Wall().UnixNano()-stored.WallNs), time.Duration(c.getClusterTime()-stored.TimeNs)
 	if exceedsClockError(wallAge-age, wallAge) {
-		c.tokenExpiry.wallSuspicion = wallAge - age
+		c.disk.metadata.SuspectedLostTimeNs = int64(wallAge - age)
+		c.markMetadataDirty()
 	}
 }
 
 // judgeLostTime acts on suspectLostTime, unless most wall clocks contradict this member's.
 func (c *Core) judgeLostTime() {
-	suspicion := c.tokenExpiry.wallSuspicion
+	suspicion := time.Duration(c.disk.metadata.SuspectedLostTimeNs)
 	if suspicion == 0 || c.uptime < witnessWait || c.election.leader == raft.None {
 		return
 	}
-	c.tokenExpiry.wallSuspicion = 0
+	c.disk.metadata.SuspectedLostTimeNs = 0
+	c.markMetadataDirty()
 	walls, aheadCount := c.listWalls(), 0
 	for _, wall := range walls {
 		if time.Duration(wall-c.getClusterTime()) > maxLostTime {

@@ -10,6 +10,7 @@ package core
 //
 // Beside standbys, a majority of the controllers proves nothing, and every controller is more than it needs. It has
 // then heard enough once all but one of the latest configuration's voters are peers that have renewed their lease since their own start.
+// A sole voter takes part in every commit, so such a peer is enough by itself.
 
 import (
 	"slices"
@@ -36,6 +37,8 @@ type testimony struct {
 	// voters is from the last Status that showed a renewal, and votersLogEnd the end of the log then.
 	voters       *peerv1.Voters
 	votersLogEnd position
+	// isSoleVoter is from that Status too.
+	isSoleVoter bool
 }
 
 // recordTestimony must precede the replacement of peer.status.
@@ -52,6 +55,7 @@ func (p *peer) recordTestimony(status *peerv1.Status) {
 		return
 	}
 	p.testimony.voters, p.testimony.votersLogEnd = status.Voters, logEnd
+	p.testimony.isSoleVoter = status.IsSoleVoter
 	if !p.testimony.isCurrent {
 		p.testimony.logEnd, p.testimony.isCurrent = logEnd, true
 	}
@@ -92,6 +96,9 @@ func (c *Core) hasCurrentWitnesses() bool {
 // coversVoters reports whether all but one of the voters that source names are current peers that match, and hold no later configuration
 // with another voter. Each commit needs two voters, so they hold every write and every change. If this member votes, it is the one.
 func (c *Core) coversVoters(source *peer, matches func(*peer) bool) bool {
+	if source.testimony.isSoleVoter {
+		return matches(source)
+	}
 	voterIDs := source.testimony.voters.GetControllerIds()
 	confirmsVoters := func(t testimony) bool {
 		reportedIDs := t.voters.GetControllerIds()
@@ -126,7 +133,7 @@ func (c *Core) includesEveryMember(matches func(*peer) bool) bool {
 }
 
 // isMembershipConfirmed reports whether every other member of Raft was heard with the same members, in its log and
-// its credentials. No other controller can then have become a voter, unless this member could commit alone.
+// its credentials. No other controller can then have joined, because each change is stored by two members.
 // After a recovery, the excluded controllers are therefore not needed.
 func (c *Core) isMembershipConfirmed() bool {
 	memberIDs := c.listMemberIDs()
@@ -137,7 +144,14 @@ func (c *Core) isMembershipConfirmed() bool {
 		p := c.findPeer(getController(member.RaftId))
 		return p == nil || p.status.GetRaftId() != member.RaftId || !slices.Equal(p.status.MemberIds, memberIDs)
 	}
-	return c.countVoters(isAnyMember) > 1 && !slices.ContainsFunc(c.listEligibleMembers(), disagrees)
+	return len(memberIDs) > 1 && !c.hasUnconfirmedSecondDisk() && !slices.ContainsFunc(c.listEligibleMembers(), disagrees)
+}
+
+// hasUnconfirmedSecondDisk reports whether the log adds a learner beside a sole voter. The two may have committed without any other member.
+func (c *Core) hasUnconfirmedSecondDisk() bool {
+	return c.countVoters(isAnyMember) == 1 && slices.ContainsFunc(c.listLoggedMemberships(), func(membership *peerv1.Membership) bool {
+		return membership.NextGeneration > c.log.membership.NextGeneration
+	})
 }
 
 func (c *Core) countPossibleVoters(matches func(*peer) bool) int {
@@ -150,9 +164,10 @@ func (c *Core) countPossibleVoters(matches func(*peer) bool) int {
 	return count
 }
 
-// isLogHolder reports whether p was heard with the Raft ID of a voter.
+// isLogHolder reports whether p was heard with the Raft ID of a voter. A peer with a later configuration knows of its promotion.
 func (c *Core) isLogHolder(p *peer) bool {
-	return p.status.GetRaftId() != 0 && !c.findMember(p.id).GetLearner()
+	isPromoted := p.status.GetMembershipIndex() > c.log.scheduled.index && slices.Contains(p.status.CommittedVoters.GetControllerIds(), uint32(p.id))
+	return p.status.GetRaftId() != 0 && (isPromoted || !c.findMember(p.id).GetLearner())
 }
 
 // acceptDisk starts Raft in the greatest term of any peer, and with its vote in that
@@ -192,6 +207,11 @@ func (c *Core) mayElect(logEnd position) bool {
 		return false
 	}
 	return c.witness.vouched || c.includesEveryMember(isCovered)
+}
+
+// isVerifyingDisk returns Status.is_verifying_disk.
+func (c *Core) isVerifyingDisk() bool {
+	return !c.witness.verified && !c.witness.vouched && c.disk.metadata.RaftId != 0 && c.uptime < witnessWait
 }
 
 // isAwaitingWitness reports whether only more members or TrustDisk can let this member vote.

@@ -76,6 +76,7 @@ func (w *world) hasFullMembership() bool {
 }
 
 func (w *world) checkDurableMajority(command appliedCommand) {
+	w.checkSecondDisk(command)
 	if w.profile.placesVoters {
 		w.checkDurableVoters(command)
 		return
@@ -88,6 +89,18 @@ func (w *world) checkDurableMajority(command appliedCommand) {
 	}
 	if w.hasFullMembership() && holderCount <= len(w.machines)/2 {
 		w.reportViolation("P1 durable majority", "%+v was acknowledged with holder_count=%d", command, holderCount)
+	}
+}
+
+// checkSecondDisk requires two holders of an acknowledged write once two controllers had renewed a lease in its epoch, unless a disk was lost since.
+func (w *world) checkSecondDisk(command appliedCommand) {
+	epoch, submittedAt := core.GetEpochNumber(command.Index), w.history.attempts[command.Attempt].submittedAt
+	hadCaughtUp := func(m *machine) bool {
+		return !m.degraded && !w.isRemovable(m) && m.disk.readCounter().ClusterEpoch == epoch && m.joinedAt < submittedAt
+	}
+	holderCount := countMachines(w.machines, func(m *machine) bool { return m.disk.holdsCommand(command) })
+	if countMachines(w.machines, hadCaughtUp) > 1 && holderCount < 2 && w.diskLostAt < submittedAt {
+		w.reportViolation("P1 second disk", "%+v was acknowledged with holder_count=%d", command, holderCount)
 	}
 }
 

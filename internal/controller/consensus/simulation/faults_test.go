@@ -176,7 +176,7 @@ func (w *world) wipeDisk(target *machine, duration time.Duration) {
 	if target.isFenced() || w.canDegrade(target) {
 		w.recordFault("empty disk", target, duration)
 		w.restart(target, duration)
-		target.disk, target.degraded = newDisk(), true
+		target.disk, target.degraded, w.diskLostAt = newDisk(), true, w.now
 	}
 }
 

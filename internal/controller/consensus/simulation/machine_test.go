@@ -71,9 +71,12 @@ type machine struct {
 	disk, oldDisk           disk
 	stalledUntil, fullUntil time.Duration
 	// savedMembership is in the credentials file, which a restore of disk leaves unchanged.
-	savedMembership core.MembershipRecord
+	savedMembership        core.MembershipRecord
+	hasFullCredentialsDisk bool
 	// degraded means that the cluster cannot count on this member's vote until it has rejoined.
 	degraded bool
+	// joinedAt is when degraded was last cleared.
+	joinedAt time.Duration
 	// held keeps the machine off, as the operator of a forced recovery attests.
 	held bool
 	// servedIndex is the greatest index that the machine has served while ready, and appliedIndex at all.
@@ -132,6 +135,8 @@ func (m *machine) start() {
 		Random:            rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 		MinCheckpointSize: w.profile.checkpointSize,
 		SavedMembership:   m.savedMembership,
+		MinVoterCount:     w.profile.minVoterCount,
+		DemotionTimeout:   w.profile.demotionTimeout,
 		DeletesController: func(command []byte, name string) bool {
 			return commandKind(command[0]) == commandRemoveLast && name == strconv.Itoa(len(w.machines))
 		},

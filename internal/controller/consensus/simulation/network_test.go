@@ -45,6 +45,8 @@ type network struct {
 	arrivals [idLimit][idLimit][2]time.Duration
 	// extraDelay is added to every message.
 	extraDelay time.Duration
+	// regionDelay is added to every message between two regions.
+	regionDelay time.Duration
 	// dropsForwards loses every forwarded write.
 	dropsForwards bool
 }
@@ -70,6 +72,9 @@ func (w *world) sendMessage(sender *process, message core.Message) {
 		return
 	}
 	arrival := max(w.now, cut.heldUntil) + getDelay(from, to) + w.network.extraDelay + w.drawDuration(time.Millisecond)
+	if from.region != to.region {
+		arrival += w.network.regionDelay
+	}
 	if w.faulty && w.random.Uint32()%1024 == 0 {
 		arrival += w.drawDuration(1500 * time.Millisecond)
 	}

@@ -95,18 +95,112 @@ func TestWritesResumeAfterTheFire(t *testing.T) {
 	requireTimelyFailovers(t, measureFailovers(startThreeOneOne, func(w *world) { w.crashRegion("east") }))
 }
 
-func TestFireNeedsNoOperator(t *testing.T) {
-	w := startThreeOneOne()
-	survivors := w.machines[3:]
+// loseEastDuringReplacement leaves two voters: the east's standbys die between the demotion of its dead voter and their promotion.
+func (w *world) loseEastDuringReplacement() {
+	leader := w.machines[4]
+	w.transferLeaderTo(leader)
+	for w.machines[0].crash(); len(w.listVoters()) == 3; {
+		w.advance(time.Millisecond)
+	}
 	w.crashRegion("east")
-	w.advance(25 * time.Minute)
-	requireRoles(t, survivors[0], "sssvv")
-	for _, m := range survivors {
+	// A Status that is still in transit would undo a single report.
+	for range 100 {
+		for _, standby := range w.machines[1:3] {
+			leader.process.deliver(func() { leader.process.core.HandleDisconnect(standby.id) })
+		}
+		w.advance(time.Millisecond)
+	}
+	w.advance(10 * time.Second)
+}
+
+func TestEitherOfTwoVotersRestartsWithoutOperator(t *testing.T) {
+	w := startThreeOneOne()
+	w.loseEastDuringReplacement()
+	requireRoles(t, w.machines[3], "sssvv")
+	for _, m := range w.machines[3:] {
 		m.crash()
 		m.boot()
 		w.advance(10 * time.Second)
 		m.start()
 		w.advance(5 * time.Second)
+		w.requireWrite(t, m)
+	}
+}
+
+// The east's voter may have committed with the restarted survivor, so only the operator can vouch for that disk.
+func TestSurvivorThatRestartsAfterTheFireNeedsOnlyTrustDisk(t *testing.T) {
+	w := startThreeOneOne()
+	w.crashRegion("east")
+	w.advance(time.Minute)
+	for _, m := range w.machines[3:] {
+		m.crash()
+		m.start()
+		w.advance(5 * time.Second)
+		w.requireUnverified(t, m)
+		w.trustDisks(m)
+		w.advance(5 * time.Second)
+		w.requireWrite(t, m)
+	}
+}
+
+func TestReturnOfTheEastReplacesALostSurvivor(t *testing.T) {
+	w := startThreeOneOne()
+	w.crashRegion("east")
+	w.advance(5 * time.Minute)
+	w.machines[3].crash()
+	w.machines[3].disk, w.machines[3].degraded = newDisk(), true
+	for _, m := range w.machines {
+		m.start()
+	}
+	w.advance(10 * time.Second)
+	w.requireWrite(t, w.machines[3])
+}
+
+func TestFourRegionsSurviveTwoLossesInARow(t *testing.T) {
+	w := startRegions(true, fourRegions...)
+	for _, region := range []string{"east", "north"} {
+		w.crashRegion(region)
+		w.advance(10 * time.Second)
+		w.requireWrite(t, w.machines[2])
+	}
+}
+
+func TestVoterThatOnlyTheLeaderCannotUseKeepsItsVote(t *testing.T) {
+	for name, injectFault := range map[string]func(w *world, voter *machine){
+		"cut line": func(w *world, voter *machine) {
+			w.cutForGood(func(from, to *machine) bool {
+				return from == voter && to.region == "east" || to == voter && from.region == "east"
+			})
+		},
+		"thin line": func(w *world, voter *machine) {
+			w.network.lines[voter.id].bytesPerSecond = largeCommandSize / 40
+			w.submitLargeWrite(w.machines[0])
+		},
+	} {
+		for _, regions := range [][]string{threeOneOne, fourRegions} {
+			t.Run(fmt.Sprint(name, regions), func(t *testing.T) {
+				w := startRegions(true, regions...)
+				voter := w.machines[3]
+				injectFault(w, voter)
+				if w.advance(30 * time.Second); !slices.Contains(w.listVoters(), voter) {
+					t.Fatal("the running voter was demoted")
+				}
+				// The thin line first carries the rest of the leader's copy of the entry, and then that of the next leader.
+				if w.crashRegion("east"); !w.waitForWrite(time.Minute) {
+					t.Error("the loss of the east has ended quorum")
+				}
+			})
+		}
+	}
+}
+
+func TestFireNeedsNoOperator(t *testing.T) {
+	w := startThreeOneOne()
+	survivors := w.machines[3:]
+	w.crashRegion("east")
+	w.advance(25 * time.Minute)
+	requireRoles(t, survivors[0], "vssvv")
+	for _, m := range survivors {
 		w.requireWrite(t, m)
 	}
 	w.machines[2].start()
@@ -142,7 +236,7 @@ func TestStandbyReplacesOnlyAVoterOfItsRegion(t *testing.T) {
 	w := startThreeOneOne()
 	w.machines[4].crash()
 	w.advance(10 * time.Second)
-	requireRoles(t, w.machines[0], "vssvs")
+	requireRoles(t, w.machines[0], "vssvv")
 	w.machines[4].start()
 	w.advance(3 * time.Second)
 	w.machines[0].crash()
@@ -197,8 +291,7 @@ func TestStandbysAreNoWitnesses(t *testing.T) {
 func TestUncommittedPromotionNamesAVoter(t *testing.T) {
 	w := startThreeOneOne()
 	holder, restored, survivor := w.machines[0], w.machines[3], w.machines[4]
-	w.crashRegion("east")
-	w.advance(10 * time.Second)
+	w.loseEastDuringReplacement()
 	w.transferLeaderTo(restored)
 	for holder.start(); len(w.listActiveConfigurations()[1].voters) == 2; {
 		w.advance(time.Millisecond)
@@ -239,8 +332,7 @@ func TestDemotedVoterDoesNotRefuseARecovery(t *testing.T) {
 	survivor.crash()
 	survivor.start()
 	w.advance(3 * time.Second)
-	w.crashRegion("east")
-	w.advance(10 * time.Second)
+	w.loseEastDuringReplacement()
 	for range 100 {
 		w.commit(survivor, commandPut)
 	}
@@ -265,4 +357,46 @@ func TestRestartedStandbyNeedsOnlyTwoOfThreeVoters(t *testing.T) {
 	standby.start()
 	w.advance(time.Second)
 	w.requireWrite(t, standby)
+}
+
+func TestStandbyThatMissedTheChangeToAllRestartsBesideThreeVoters(t *testing.T) {
+	w := startThreeOneOne()
+	restarted := w.machines[3]
+	restarted.crash()
+	w.commit(w.machines[0], commandVoteAll)
+	w.machines[4].crash()
+	restarted.start()
+	w.advance(5 * time.Second)
+	w.requireWrite(t, restarted)
+}
+
+// The copy counts the two survivors as a majority of three voters.
+func TestCopyWithEarlierVotersDoesNotRefuseARecovery(t *testing.T) {
+	w := startThreeOneOne()
+	copied := w.machines[0]
+	copied.oldDisk = copied.disk.clone()
+	w.commit(copied, commandVoteAll)
+	w.crashRegion("east")
+	copied.restoreOldDisk()
+	copied.start()
+	w.advance(10 * time.Second)
+	result := copied.startRecovery(core.RecoveryOptions{Survivors: []string{"1", "4", "5"}})
+	if w.advance(10 * time.Second); *result != nil {
+		t.Errorf("error = %v, expected a recovery", *result)
+	}
+}
+
+func TestLeaderWithFullCredentialsDiskReplacesAVoter(t *testing.T) {
+	w := startThreeOneOne()
+	leader, emptied := w.machines[3], w.machines[1]
+	w.transferLeaderTo(leader)
+	leader.hasFullCredentialsDisk = true
+	w.wipeDisk(emptied, 0)
+	w.advance(10 * time.Second)
+	w.machines[0].crash()
+	w.advance(10 * time.Second)
+	requireRoles(t, leader, "svsvv", "ssvvv")
+	if leader.process.core.Status().MembershipRecordError == nil {
+		t.Error("the leader's status has no error of its credentials file")
+	}
 }

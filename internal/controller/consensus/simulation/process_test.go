@@ -141,8 +141,11 @@ func (p *process) accessDisk(complete func(err error)) {
 
 func (p *process) saveMembership(record core.MembershipRecord) {
 	p.accessDisk(func(err error) {
+		if p.machine.hasFullCredentialsDisk {
+			err = syscall.ENOSPC
+		}
 		if err != nil {
-			p.schedule(time.Second, func() { p.saveMembership(record) })
+			p.core.HandleMembershipError(err)
 			return
 		}
 		p.machine.savedMembership = record

@@ -22,7 +22,7 @@ func (w *world) restoreDisk(target *machine, copied disk, duration time.Duration
 		}
 	}
 	w.restart(target, duration)
-	target.disk = copied.clone()
+	target.disk, w.diskLostAt = copied.clone(), w.now
 	target.degraded = true
 	target.undetectable = !routerObjects
 	return true
@@ -135,6 +135,8 @@ func (w *world) restoreInIsolation(target *machine, copied disk, eventName strin
 	if w.restoreDisk(target, copied, 0) {
 		w.counts[eventName]++
 		w.applyCut(6*time.Second, func(from, to *machine) bool { return from == target || to == target })
+	} else {
+		w.schedule(time.Second, func() { w.restoreInIsolation(target, copied, eventName) })
 	}
 }
 

@@ -37,6 +37,10 @@ func (w *world) run() (failure *violation) {
 		m.start()
 	}
 	w.repeat(250*time.Millisecond, w.probe)
+	if w.script != nil {
+		w.script()
+		return nil
+	}
 	w.repeat(w.profile.requestInterval, w.submitRandomRequest)
 	w.repeat(w.profile.faultInterval, w.injectFault)
 	if w.profile.growsFromOne {

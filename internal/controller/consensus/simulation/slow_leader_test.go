@@ -71,3 +71,24 @@ func TestLeaderKeepsLeadershipThroughRarePauses(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowSurvivorAnswersSoonAfterQuorumIsLost(t *testing.T) {
+	for _, cycle := range dutyCycles {
+		for _, delay := range []time.Duration{0, 500 * time.Millisecond, 1500 * time.Millisecond} {
+			w := startMembers(5)
+			survivor := w.machines[4]
+			w.startDutyCycle(survivor, cycle)
+			w.advance(2 * time.Second)
+			for _, m := range w.machines[:3] {
+				m.crash()
+			}
+			w.advance(delay)
+			write := w.submit(survivor.process, core.KindWrite, "write", commandPut)
+			// The process needs one of its time slices to read the last messages, one to find none, and one to answer.
+			timeout := max(time.Second, 3*(cycle.stopped+cycle.running))
+			if w.advance(timeout); write.response == nil {
+				t.Errorf("cycle=%v delay=%s: no response within %s", cycle, delay, timeout)
+			}
+		}
+	}
+}

@@ -197,3 +197,48 @@ func TestOneWrongClockStopsNoLoginsWithoutQuorum(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartKeepsAPostponedRevocation(t *testing.T) {
+	for name, breakClock := range map[string]func(w *world, survivor *machine){
+		"step back": func(w *world, survivor *machine) {
+			other := w.machines[3]
+			w.pauseMachine(other, 5*time.Second)
+			other.wallOffset, survivor.wallOffset = -5*time.Second, -5*time.Second
+			w.setIsolated(other, true)
+			w.schedule(time.Second, func() { w.setIsolated(other, false) })
+		},
+		"wall clocks ahead": func(w *world, _ *machine) {
+			for _, m := range w.machines[2:] {
+				m.wallOffset = 30 * time.Second
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var revocationCounts []int
+			for _, restartsSurvivor := range []bool{false, true} {
+				w := witnessMembers(startMembers(5))
+				for _, m := range w.machines[:3] {
+					m.crash()
+				}
+				survivor := w.machines[4]
+				survivor.crash()
+				survivor.boot()
+				breakClock(w, survivor)
+				survivor.start()
+				if w.advance(10 * time.Second); restartsSurvivor {
+					survivor.crash()
+					survivor.wallOffset = w.machines[3].wallOffset
+					survivor.start()
+				}
+				for _, m := range w.machines[:3] {
+					m.start()
+				}
+				w.advance(10 * time.Second)
+				revocationCounts = append(revocationCounts, w.counts["key revocation"])
+			}
+			if slices.Contains(revocationCounts, 0) {
+				t.Errorf("revocation counts = %v without and with a restart, expected none of 0", revocationCounts)
+			}
+		})
+	}
+}

@@ -97,7 +97,7 @@ func (w *world) probe() {
 		mayBeExposed := m.undetectable && slices.ContainsFunc(p.core.Status().Members, isUnreachable)
 		if m.degraded && !mayBeExposed && w.recovery == nil && p.heardByRouter && w.isMemberWithQuorum(p) {
 			w.counts["rejoined"]++
-			m.degraded, m.undetectable = false, false
+			m.degraded, m.undetectable, m.joinedAt = false, false, w.now
 		}
 	}
 	w.checkOpenRequests()

@@ -53,6 +53,8 @@ type profile struct {
 	placesVoters, startsPerRegion bool
 	// changesPlacement switches the placement, and the region of a controller.
 	changesPlacement bool
+	minVoterCount    int
+	demotionTimeout  time.Duration
 }
 
 // violation ends a run. It travels as a panic, because checkers run inside the core's callbacks.
@@ -71,6 +73,9 @@ type world struct {
 	trace  func(line string)
 	counts map[string]int
 
+	// script, if not nil, replaces the short random faults of a run.
+	script func()
+
 	machines []*machine
 	network  network
 	router   router
@@ -83,6 +88,8 @@ type world struct {
 	suspendedUntil time.Duration
 	// wallSteppedAt is the time of the last step of a wall clock.
 	wallSteppedAt time.Duration
+	// diskLostAt is the time at which a disk was last emptied or replaced with a copy.
+	diskLostAt time.Duration
 	// recovery is the machine that runs a forced recovery, or nil.
 	recovery *machine
 	// quorumLostAt is when fewer than a majority were last left running, or -1.

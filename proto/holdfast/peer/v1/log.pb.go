@@ -636,8 +636,12 @@ type Metadata struct {
 	DivergedIds []uint32 `protobuf:"varint,12,rep,packed,name=diverged_ids,json=divergedIds,proto3" json:"diverged_ids,omitempty"`
 	// A random value while the signing keys must be revoked before the controller serves, and otherwise 0.
 	KeyRevocation uint64 `protobuf:"fixed64,80,opt,name=key_revocation,json=keyRevocation,proto3" json:"key_revocation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last step back of cluster time whose revocation of the signing keys waits for a leader, or 0.
+	TimeStepBackNs int64 `protobuf:"varint,81,opt,name=time_step_back_ns,json=timeStepBackNs,proto3" json:"time_step_back_ns,omitempty"`
+	// How far the wall clock found cluster time behind after a reboot, until the peers' wall clocks have been compared, or 0.
+	SuspectedLostTimeNs int64 `protobuf:"varint,82,opt,name=suspected_lost_time_ns,json=suspectedLostTimeNs,proto3" json:"suspected_lost_time_ns,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -757,6 +761,20 @@ func (x *Metadata) GetDivergedIds() []uint32 {
 func (x *Metadata) GetKeyRevocation() uint64 {
 	if x != nil {
 		return x.KeyRevocation
+	}
+	return 0
+}
+
+func (x *Metadata) GetTimeStepBackNs() int64 {
+	if x != nil {
+		return x.TimeStepBackNs
+	}
+	return 0
+}
+
+func (x *Metadata) GetSuspectedLostTimeNs() int64 {
+	if x != nil {
+		return x.SuspectedLostTimeNs
 	}
 	return 0
 }
@@ -1270,7 +1288,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xab\x04\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\x8b\x05\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1286,7 +1304,9 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	" \x03(\v2\x1c.holdfast.peer.v1.CounterGapR\vcounterGaps\x12;\n" +
 	"\twitnessed\x18\v \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\twitnessed\x12!\n" +
 	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIds\x12%\n" +
-	"\x0ekey_revocation\x18P \x01(\x06R\rkeyRevocationJ\x04\b\x1e\x10\x1f\"4\n" +
+	"\x0ekey_revocation\x18P \x01(\x06R\rkeyRevocation\x12)\n" +
+	"\x11time_step_back_ns\x18Q \x01(\x03R\x0etimeStepBackNs\x123\n" +
+	"\x16suspected_lost_time_ns\x18R \x01(\x03R\x13suspectedLostTimeNsJ\x04\b\x1e\x10\x1f\"4\n" +
 	"\n" +
 	"CounterGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +

@@ -212,6 +212,8 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.SnapshotTerm = m.SnapshotTerm
 	r.Renewal = m.Renewal.CloneVT()
 	r.KeyRevocation = m.KeyRevocation
+	r.TimeStepBackNs = m.TimeStepBackNs
+	r.SuspectedLostTimeNs = m.SuspectedLostTimeNs
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -741,6 +743,12 @@ func (this *Metadata) EqualVT(that *Metadata) bool {
 		}
 	}
 	if this.KeyRevocation != that.KeyRevocation {
+		return false
+	}
+	if this.TimeStepBackNs != that.TimeStepBackNs {
+		return false
+	}
+	if this.SuspectedLostTimeNs != that.SuspectedLostTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1488,6 +1496,20 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuspectedLostTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedLostTimeNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.TimeStepBackNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeStepBackNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.KeyRevocation != 0 {
 		i -= 8
@@ -2300,6 +2322,12 @@ func (m *Metadata) SizeVT() (n int) {
 	}
 	if m.KeyRevocation != 0 {
 		n += 10
+	}
+	if m.TimeStepBackNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeStepBackNs))
+	}
+	if m.SuspectedLostTimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectedLostTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4117,6 +4145,44 @@ func (m *Metadata) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.KeyRevocation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeStepBackNs", wireType)
+			}
+			m.TimeStepBackNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeStepBackNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedLostTimeNs", wireType)
+			}
+			m.SuspectedLostTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectedLostTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

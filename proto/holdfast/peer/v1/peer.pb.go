@@ -499,9 +499,17 @@ type Status struct {
 	// Set if the sender's Raft configuration, or a later one in its log, has a standby.
 	Voters *Voters `protobuf:"bytes,90,opt,name=voters,proto3" json:"voters,omitempty"`
 	// Whether the sender's recent ticks were late, as when it lacks CPU. A slow leader transfers no leadership to it.
-	Starved       bool `protobuf:"varint,91,opt,name=starved,proto3" json:"starved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Starved bool `protobuf:"varint,91,opt,name=starved,proto3" json:"starved,omitempty"`
+	// The peers from which the sender has had no message for a second. A receiver that is listed cannot reach the sender.
+	SilentIds []uint32 `protobuf:"varint,92,rep,packed,name=silent_ids,json=silentIds,proto3" json:"silent_ids,omitempty"`
+	// The voters of the sender's committed Raft configuration, with or without standbys.
+	CommittedVoters *Voters `protobuf:"bytes,93,opt,name=committed_voters,json=committedVoters,proto3" json:"committed_voters,omitempty"`
+	// Whether the sender is the only voter of its Raft configuration, and of every later one in its log.
+	IsSoleVoter bool `protobuf:"varint,94,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
+	// Whether the sender has just started and may not vote yet. suspension is set only if that lasts.
+	IsVerifyingDisk bool `protobuf:"varint,95,opt,name=is_verifying_disk,json=isVerifyingDisk,proto3" json:"is_verifying_disk,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -733,6 +741,34 @@ func (x *Status) GetVoters() *Voters {
 func (x *Status) GetStarved() bool {
 	if x != nil {
 		return x.Starved
+	}
+	return false
+}
+
+func (x *Status) GetSilentIds() []uint32 {
+	if x != nil {
+		return x.SilentIds
+	}
+	return nil
+}
+
+func (x *Status) GetCommittedVoters() *Voters {
+	if x != nil {
+		return x.CommittedVoters
+	}
+	return nil
+}
+
+func (x *Status) GetIsSoleVoter() bool {
+	if x != nil {
+		return x.IsSoleVoter
+	}
+	return false
+}
+
+func (x *Status) GetIsVerifyingDisk() bool {
+	if x != nil {
+		return x.IsVerifyingDisk
 	}
 	return false
 }
@@ -1302,7 +1338,8 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\x86\t\n" +
+	"\x04body\"\xba\n" +
+	"\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -1340,7 +1377,12 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\x17has_renewed_since_start\x18P \x01(\bR\x14hasRenewedSinceStart\x12%\n" +
 	"\x0edata_directory\x18Q \x01(\tR\rdataDirectory\x120\n" +
 	"\x06voters\x18Z \x01(\v2\x18.holdfast.peer.v1.VotersR\x06voters\x12\x18\n" +
-	"\astarved\x18[ \x01(\bR\astarved\"V\n" +
+	"\astarved\x18[ \x01(\bR\astarved\x12\x1d\n" +
+	"\n" +
+	"silent_ids\x18\\ \x03(\rR\tsilentIds\x12C\n" +
+	"\x10committed_voters\x18] \x01(\v2\x18.holdfast.peer.v1.VotersR\x0fcommittedVoters\x12\"\n" +
+	"\ris_sole_voter\x18^ \x01(\bR\visSoleVoter\x12*\n" +
+	"\x11is_verifying_disk\x18_ \x01(\bR\x0fisVerifyingDisk\"V\n" +
 	"\x06Voters\x12%\n" +
 	"\x0econtroller_ids\x18\x01 \x03(\rR\rcontrollerIds\x12%\n" +
 	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\"T\n" +
@@ -1445,13 +1487,14 @@ var file_holdfast_peer_v1_peer_proto_depIdxs = []int32{
 	17, // 15: holdfast.peer.v1.Status.digest:type_name -> holdfast.peer.v1.HistoryDigest
 	1,  // 16: holdfast.peer.v1.Status.suspension:type_name -> holdfast.peer.v1.Suspension
 	5,  // 17: holdfast.peer.v1.Status.voters:type_name -> holdfast.peer.v1.Voters
-	18, // 18: holdfast.peer.v1.CatchUpReply.entries:type_name -> holdfast.peer.v1.Entry
-	18, // 19: holdfast.peer.v1.TailReply.entries:type_name -> holdfast.peer.v1.Entry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 18: holdfast.peer.v1.Status.committed_voters:type_name -> holdfast.peer.v1.Voters
+	18, // 19: holdfast.peer.v1.CatchUpReply.entries:type_name -> holdfast.peer.v1.Entry
+	18, // 20: holdfast.peer.v1.TailReply.entries:type_name -> holdfast.peer.v1.Entry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_peer_v1_peer_proto_init() }

@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+)
+
+// startSoleVoter returns the east's three controllers after a recovery without the other regions.
+func startSoleVoter(t *testing.T) (w *world, voter *machine, standbys []*machine) {
+	w = startThreeOneOne()
+	w.crashRegion("central")
+	w.crashRegion("west")
+	w.advance(5 * time.Second)
+	voter, standbys = w.machines[0], w.machines[1:3]
+	voter.startRecovery(core.RecoveryOptions{Survivors: []string{"1", "2", "3"}})
+	w.advance(10 * time.Second)
+	w.updateQuorumState()
+	requireRoles(t, voter, "vssjj")
+	w.requireWrite(t, voter)
+	return w, voter, standbys
+}
+
+func TestSoleVoterCommitsNothingOnOneDisk(t *testing.T) {
+	for name, injectFault := range map[string]func(w *world, standby *machine){
+		"crash":        func(_ *world, standby *machine) { standby.crash() },
+		"stalled disk": func(w *world, standby *machine) { standby.stalledUntil = w.now + time.Hour },
+		"full disk":    func(w *world, standby *machine) { standby.fullUntil = w.now + time.Hour },
+		"one-way link": func(w *world, standby *machine) { w.network.cuts[1][standby.id].active = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, voter, standbys := startSoleVoter(t)
+			injectFault(w, standbys[0])
+			w.advance(5 * time.Second)
+			w.requireWrite(t, voter)
+
+			injectFault(w, standbys[1])
+			servedIndex := voter.appliedIndex
+			for _, expected := range []apierror.Code{apierror.OutcomeUnknown, apierror.NoQuorum} {
+				write := w.submit(voter.process, core.KindWrite, expected.Error(), commandPut)
+				if w.advance(3 * time.Second); write.response == nil || !errors.Is(write.response.Err, expected) || voter.appliedIndex != servedIndex {
+					t.Fatalf("response = %+v at index=%d, expected %v at index=%d", write.response, voter.appliedIndex, expected, servedIndex)
+				}
+			}
+		})
+	}
+}
+
+func TestSoleVoterRecoversFromTheLossOfItsStandbys(t *testing.T) {
+	w, voter, standbys := startSoleVoter(t)
+	for _, standby := range standbys {
+		standby.crash()
+	}
+	w.advance(2 * time.Second)
+	voter.startRecovery(core.RecoveryOptions{Survivors: []string{"1"}})
+	w.advance(10 * time.Second)
+	w.requireWrite(t, voter)
+}
+
+func TestOnlyStandbyRejoinsWithEmptyDisks(t *testing.T) {
+	w, voter, standbys := startSoleVoter(t)
+	for _, standby := range standbys {
+		standby.crash()
+		standby.disk = newDisk()
+	}
+	standbys[0].start()
+	w.advance(10 * time.Second)
+	w.requireWrite(t, voter)
+}
+
+func TestRestartsBesideASoleVoterNeedNoOperator(t *testing.T) {
+	w, voter, standbys := startSoleVoter(t)
+	restart := func(m *machine) {
+		m.crash()
+		m.start()
+		w.advance(5 * time.Second)
+		w.requireWrite(t, m)
+	}
+	restart(voter)
+	standbys[0].crash()
+	restart(standbys[1])
+}
+
+func TestOldDiskOfASoleVoterWaitsForTheStandbyThatHoldsItsWrites(t *testing.T) {
+	w, voter, standbys := startSoleVoter(t)
+	standbys[0].crash()
+	voter.oldDisk = voter.disk.clone()
+	w.requireWrite(t, voter)
+	standbys[1].crash()
+	voter.restoreOldDisk()
+	voter.start()
+	standbys[0].start()
+	w.advance(10 * time.Second)
+	w.requireUnverified(t, voter)
+}
+
+func TestRemovalLeavesNoSoleVoterBesideOtherControllers(t *testing.T) {
+	w := startThreeOneOne()
+	w.loseEastDuringReplacement()
+	if _, err := w.machines[4].process.core.CheckRemoval([]string{"4"}); !errors.Is(err, apierror.Conflict) {
+		t.Errorf("error = %v, expected CONFLICT", err)
+	}
+}
+
+func TestClusterOfOneReliesOnNoMemberThatItCannotRecord(t *testing.T) {
+	w := newWorld(1, nil)
+	w.profile = profile{checkpointSize: 1 << 20, diskLatency: time.Millisecond, growsFromOne: true}
+	first := w.machines[0]
+	first.hasFullCredentialsDisk = true
+	w.degradeOthers(first)
+	for _, m := range w.machines {
+		m.bootstrap()
+		m.start()
+	}
+	w.advance(3 * time.Second)
+	w.commit(first, commandAddLast)
+	if w.waitForWrite(5 * time.Second) {
+		t.Error("a write was acknowledged that a copy of the cluster of one would lose")
+	}
+	if first.hasFullCredentialsDisk = false; !w.waitForWrite(5 * time.Second) {
+		t.Error("writes do not resume once the record is stored")
+	}
+}

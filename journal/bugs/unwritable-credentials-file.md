@@ -1,0 +1,15 @@
+# An unwritable credentials file stopped promotions, or hid the later members
+
+**Found by:** a tester (a model) for a full disk, and a model that read the journal and the documents for known bugs for a read-only file and a pipe.
+
+**Symptom:** A leader whose file was on a full disk, or a pipe, promoted nobody and said nothing. With a read-only file it recorded nothing, so an old copy of a cluster of one led alone.
+
+**Cause:** The driver retried a full disk for ever, and reported a read-only file as saved.
+
+**Fix:** The driver reports each failure, and status shows it. The leader then promotes anyway, unless the cluster had one controller: only that copy names no peer to wait for. Such a cluster refuses `cluster add` while the file is read-only, and commits nothing beside a learner that it has not recorded.
+
+**Rejected:** A sole controller with a read-only file could wait for `trust-disk` at every start. It cannot tell a restart from a copy, so either that or the growth must pay, and restarts are more frequent.
+
+**What remains:** Copies of all members of a cluster of several, all with read-only files, can still form their old cluster.
+
+**Tests:** `TestLeaderWithFullCredentialsDiskReplacesAVoter`, `TestClusterOfOneGrowsOnlyIfItCanRecordThat`, `TestClusterOfOneReliesOnNoMemberThatItCannotRecord`.
