@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -64,13 +65,18 @@ func (a *application) newRestoreCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use: "restore -f FILE --config FILE --confirm", Short: "Rebuild a stopped controller from a backup, as the only voter of a new epoch", Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			if !confirmed {
 				return newUsageError("a restore loses every write after the backup: pass --confirm to attest that all controllers are off")
 			}
 			config, err := nodeconfig.LoadController(configFile)
 			if err != nil {
 				return err
+			}
+			if _, err := os.Stat(config.CredentialsFile); err == nil && !command.Flags().Changed("last-epoch") {
+				if err := atomicfile.CheckWritable(config.CredentialsFile); err != nil {
+					return newUsageError("a read-only credentials file records no cluster epoch: pass --last-epoch, which is 0 before the first recovery or restore (%v)", err)
+				}
 			}
 			return a.processBackup("Restored from", path, func(backup io.Reader) (consensus.BackupInfo, error) {
 				return bootstrap.Restore(config, backup, lastEpoch)

@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -131,4 +132,60 @@ func TestRepeatedRemovalReturnsTheFirstResult(t *testing.T) {
 	if first, repeated := testcluster.RetryTransient(c, applyDeletion), testcluster.RetryTransient(c, applyDeletion); !repeated.Result.EqualVT(first.Result) {
 		t.Errorf("repeated result = %v, expected %v", repeated.Result, first.Result)
 	}
+}
+
+func TestClusterOfOneGrowsOnlyIfItCanRecordThat(t *testing.T) {
+	c, outputDirectory := startCluster(t, 1), t.TempDir()
+	path := c.LoadConfig(0).CredentialsFile
+	c.WaitUntil("the first membership is recorded", func() bool { return must(pki.LoadCredentials(path)).RaftMembership.Index > 0 })
+	// No permission stops root, which may run this test.
+	requireCode(t, "move the credentials", os.Rename(path, path+".moved"), 0)
+	requireCode(t, "make the credentials unwritable", os.Mkdir(path, 0o700), 0)
+	c.WaitUntil("the addition is refused", func() bool {
+		_, err := bootstrap.AddController(t.Context(), c.Admin, c.Files.RootKeyFile, c.DescribeMember(1), outputDirectory)
+		if err == nil {
+			t.Fatal("the controller was added")
+		}
+		return apierror.CodeOf(err) == apierror.Conflict
+	})
+	requireCode(t, "make the credentials writable", os.Remove(path), 0)
+	c.addSecondController(outputDirectory)
+}
+
+func TestEmptyDiskKnowsTheRemovedControllers(t *testing.T) {
+	c := startCluster(t, 3)
+	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c3")
+	config := c.LoadConfig(1)
+	c.WaitUntil("the credentials file lists the removed controller", func() bool {
+		return len(must(pki.LoadCredentials(config.CredentialsFile)).RevokedIssuers) == 1
+	})
+	c.StopControllers(0, 1, 2)
+	requireCode(t, "empty the data directory", os.RemoveAll(config.DataDirectory), 0)
+	c.StartController(1, controller.Options{})
+	c.StartController(2, controller.Options{})
+	time.Sleep(2 * time.Second)
+	if member := c.Controllers[2].Status().Members[1]; member.Reachable {
+		t.Errorf("member = %v at the removed controller, expected that it is refused", member)
+	}
+}
+
+func TestOnlyControllerOfARegionIsReplacedAtItsAddress(t *testing.T) {
+	c := newCluster(t, 5, bootstrap.Plan{VoterPlacement: apiv1.Placement_PLACEMENT_PER_REGION})
+	c.StartControllers()
+	replacement, outputDirectory := c.DescribeMember(4), t.TempDir()
+	replacement.Name = "c6"
+	c.StopControllers(4)
+	var files bootstrap.ControllerFiles
+	c.WaitUntil("the replacement is added", func() bool {
+		var err error
+		files, err = bootstrap.AddController(t.Context(), c.Admin, c.Files.RootKeyFile, replacement, outputDirectory)
+		return err == nil
+	})
+	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c5")
+	c.Files.Controllers[4] = files
+	c.StartController(4, controller.Options{})
+	c.WaitUntil("the replacement votes", func() bool {
+		members := c.Controllers[3].Status().Members
+		return len(members) == 5 && members[4].Name == "c6" && members[4].Voter
+	})
 }

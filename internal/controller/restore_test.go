@@ -32,3 +32,20 @@ func TestFailedRestoreCanBeRepeated(t *testing.T) {
 	c.StartController(0, controller.Options{Config: config})
 	c.PutObjects(&apiv1.Identity{Name: "later"})
 }
+
+func TestEachRestoreStartsAGreaterEpoch(t *testing.T) {
+	c := startCluster(t, 1)
+	var backup bytes.Buffer
+	requireCode(t, "backup", c.Admin.Backup(t.Context(), &backup), 0)
+	config := c.LoadConfig(0)
+	for expectedEpoch := uint64(1); expectedEpoch <= 3; expectedEpoch++ {
+		c.StopControllers(0)
+		config.DataDirectory = t.TempDir()
+		must(bootstrap.Restore(config, bytes.NewReader(backup.Bytes()), 0))
+		c.StartController(0, controller.Options{Config: config})
+		if epoch := c.Controllers[0].Status().ClusterEpoch; epoch != expectedEpoch {
+			t.Fatalf("cluster_epoch = %d, expected %d", epoch, expectedEpoch)
+		}
+	}
+	c.StopControllers(0)
+}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -74,6 +75,40 @@ func TestRotationCoversAControllerThatIsAddedBeforeItsWrite(t *testing.T) {
 	})
 	testcluster.RetryTransient(c, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, bootstrap.RotateRoot(ctx, admin, c.Files.RootKeyFile, rootKeyFile)
+	})
+	c.expectControllersUnderRoot(rootKeyFile, 2)
+}
+
+func TestAdditionThatIsKilledAfterAConcurrentRotationAddsNothing(t *testing.T) {
+	c, directory, rootKeyFile := startCluster(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "root-key.pem")
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	var isRotated atomic.Bool
+	admin := c.connectWithHook(func() {
+		switch {
+		case len(must(os.ReadDir(directory))) == 0:
+		case isRotated.Swap(true):
+			kill()
+		default:
+			c.rotateRoot(c.Files.RootKeyFile, rootKeyFile)
+		}
+	})
+	c.WaitUntil("the addition has reached its write", func() bool {
+		_, _ = bootstrap.AddController(ctx, admin, c.Files.RootKeyFile, c.DescribeMember(1), directory)
+		return isRotated.Load()
+	})
+	c.expectControllersUnderRoot(rootKeyFile, 1)
+}
+
+func TestRepeatedAdditionCertifiesAControllerThatARotationMissed(t *testing.T) {
+	c, directory, rootKeyFile := startCluster(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "root-key.pem")
+	c.addSecondController(directory)
+	missed := must(c.Admin.List(t.Context(), &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}})).Objects[1].GetController()
+	c.rotateRoot(c.Files.RootKeyFile, rootKeyFile)
+	missed.IssuerChain = must(c.Plan.Root.CertifyIssuer(missed.Name, missed.IssuerKey, time.Now()))
+	c.PutObjects(missed)
+	testcluster.RetryTransient(c, func(ctx context.Context) (bootstrap.ControllerFiles, error) {
+		return bootstrap.AddController(ctx, c.Admin, rootKeyFile, c.DescribeMember(1), directory)
 	})
 	c.expectControllersUnderRoot(rootKeyFile, 2)
 }

@@ -45,23 +45,27 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 	if err != nil {
 		return ControllerFiles{}, err
 	}
+	status, err := admin.GetStatus(ctx)
+	if err != nil {
+		return ControllerFiles{}, err
+	}
 	var addresses []string
 	for _, existing := range members {
 		hasEarlierKey := earlier != nil && bytes.Equal(existing.NodeKey, earlier.PublicKey())
 		if hasEarlierKey && existing.Region == member.Region && existing.Address == member.Address {
-			return files, nil
+			return files, certifyAddedMember(ctx, admin, root, existing)
 		}
-		if existing.Name == member.Name || existing.Address == member.Address {
-			return ControllerFiles{}, apierror.New(apierror.Conflict, "controller %q at %s is already a member: remove it first", existing.Name, existing.Address)
+	}
+	for _, existing := range members {
+		if err := checkNameAndAddress(status, existing, member); err != nil {
+			return ControllerFiles{}, err
 		}
-		addresses = append(addresses, existing.Address)
+		if existing.Address != member.Address {
+			addresses = append(addresses, existing.Address)
+		}
 	}
 	if directoryError != nil {
 		return ControllerFiles{}, directoryError
-	}
-	status, err := admin.GetStatus(ctx)
-	if err != nil {
-		return ControllerFiles{}, err
 	}
 	credentials, object, err := issueMember(root, status.NextControllerId, member, time.Now())
 	if err != nil {
@@ -88,6 +92,41 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 	}
 	files.LacksSecondRegion = !applied.RegionDurable
 	return files, undoSupersededAddition(ctx, admin, root, object, files)
+}
+
+// checkNameAndAddress returns CONFLICT if added has the name or the address of existing. With per_region a replacement
+// precedes the removal, so it may take the address of an unreachable controller.
+func checkNameAndAddress(status *apiv1.ClusterStatus, existing *apiv1.Controller, added Member) error {
+	if existing.Name != added.Name && existing.Address != added.Address {
+		return nil
+	}
+	if status.VoterPlacement != apiv1.Placement_PLACEMENT_PER_REGION {
+		return apierror.New(apierror.Conflict, "controller %q at %s is already a member: remove it first", existing.Name, existing.Address)
+	}
+	isRunning := slices.ContainsFunc(status.Members, func(member *apiv1.MemberStatus) bool { return member.Id == existing.Id && member.Reachable })
+	if existing.Name != added.Name && !isRunning {
+		return nil
+	}
+	return apierror.New(apierror.Conflict, "controller %q at %s is already a member: to replace it, add the new one under another name, "+
+		"at another address or once this one is stopped, and then remove this one", existing.Name, existing.Address)
+}
+
+// certifyAddedMember completes an interrupted addition that a rotation has missed. root is the newest.
+func certifyAddedMember(ctx context.Context, admin *apiclient.Client, root *pki.Root, added *apiv1.Controller) error {
+	if root.CrossCertificate == nil || pki.IdentifyIssuerRoot(added.IssuerChain) == pki.IdentifyRoot(root.Certificate) {
+		return nil
+	}
+	certified, err := certifyMember(root, added, time.Now())
+	if err == nil {
+		_, err = admin.Apply(ctx, &apiv1.ApplyRequest{Transaction: &apiv1.Transaction{Puts: []*apiv1.Object{certified}}})
+	}
+	return err
+}
+
+// certifyMember returns the put that gives member an intermediate CA under root.
+func certifyMember(root *pki.Root, member *apiv1.Controller, now time.Time) (*apiv1.Object, error) {
+	chain, err := root.CertifyIssuer(member.Name, member.IssuerKey, now)
+	return store.NewObject(&apiv1.Controller{Id: member.Id, Name: member.Name, Region: member.Region, Address: member.Address, IssuerChain: chain}), err
 }
 
 // undoSupersededAddition removes the committed member added, and returns CONFLICT, if a rotation has superseded root without it.

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
 
 // VerifyBackup reads a whole backup and checks that it restores.
@@ -28,7 +29,7 @@ func loadBackup(backup io.Reader, target *store.Store) (consensus.BackupInfo, er
 }
 
 // Restore fills the empty data directory of a stopped controller from backup, and
-// starts a cluster epoch above both the backup's and lastEpoch.
+// starts a cluster epoch above the backup's, the one that its credentials file records, and lastEpoch.
 func Restore(config nodeconfig.Controller, backup io.Reader, lastEpoch uint64) (consensus.BackupInfo, error) {
 	credentials, err := pki.LoadCredentials(config.CredentialsFile)
 	if err != nil {
@@ -50,6 +51,9 @@ func Restore(config nodeconfig.Controller, backup io.Reader, lastEpoch uint64) (
 			if err := block.Restore(vfs.Default, config.DataDirectory, blocks); err != nil {
 				return fmt.Errorf("restore the pending blocks: %w", err)
 			}
+			if err := recordEpoch(config.CredentialsFile, credentials, draft); err != nil {
+				return fmt.Errorf("record cluster_epoch=%d in the credentials file: %w", epoch, err)
+			}
 			if restored.Current().ActiveRevision() >= store.MinRevision {
 				return nil
 			}
@@ -57,4 +61,14 @@ func Restore(config nodeconfig.Controller, backup io.Reader, lastEpoch uint64) (
 			return draft.Append(store.EncodeValidCommand(store.BuildActivation()))
 		},
 	})
+}
+
+// recordEpoch keeps a later restore from starting the epoch of draft again, which routers can learn as soon as the controller starts.
+func recordEpoch(path string, credentials *pki.Credentials, draft *consensus.EpochDraft) error {
+	if atomicfile.CheckWritable(path) != nil {
+		return nil //nolint:nilerr // With a read-only file, the operator names the last epoch.
+	}
+	recorded := *credentials
+	recorded.RaftMembership = draft.DescribeMembership()
+	return recorded.Save(path)
 }

@@ -42,13 +42,11 @@ func RotateRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile, newRo
 	isCertified := map[uint32]bool{}
 	for transaction := store.Put(rotated); len(members) > 0; transaction = new(apiv1.Transaction) {
 		for _, member := range members {
-			chain, err := successor.CertifyIssuer(member.Name, member.IssuerKey, now)
+			certified, err := certifyMember(successor, member, now)
 			if err != nil {
 				return err
 			}
-			transaction.Puts = append(transaction.Puts, store.NewObject(&apiv1.Controller{
-				Id: member.Id, Name: member.Name, Region: member.Region, Address: member.Address, IssuerChain: chain,
-			}))
+			transaction.Puts = append(transaction.Puts, certified)
 			isCertified[member.Id] = true
 		}
 		if _, err := admin.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction}); err != nil {
