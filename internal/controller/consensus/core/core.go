@@ -43,10 +43,6 @@ type Config struct {
 	MaxRevision uint32
 	// SavedMembership is the last Effects.SaveMembership of an earlier process.
 	SavedMembership MembershipRecord
-	// MinVoterCount is the number of voters down to which one that has no standby is demoted, once no reachable member has had
-	// a message from it for DemotionTimeout. See journal/voter-demotion.md.
-	MinVoterCount   int
-	DemotionTimeout time.Duration
 	// DataDirectory is shown to the operator.
 	DataDirectory string
 }

@@ -3,10 +3,9 @@ package core
 // With HasVoterPerRegion the leader keeps one voter in each region, and the other controllers as learners. It only
 // proposes Raft's single changes. No change gives a region a second voter, so a dead voter is demoted before its standby is
 // promoted: if that region is lost between the two, the others still have quorum. Without such a replacement, a voter
-// keeps its vote for as long as any member has messages from it.
+// keeps its vote while it is one of three, or while any member has messages from it.
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 const (
 	// voterFailureTimeout is how long a voter may be without a current lease or a working disk before a standby replaces it. It exceeds a restart.
 	voterFailureTimeout = 5 * time.Second
-	// minPlacedVoterCount keeps each write on two disks.
+	// minPlacedVoterCount is the least number of voters that a demotion or a removal leaves beside a learner.
 	minPlacedVoterCount = 2
 	// minPlacedRegionCount is the number of regions from which one voter in each survives the loss of any.
 	minPlacedRegionCount = 3
@@ -70,21 +69,23 @@ func (c *Core) canPromote(member *peerv1.Member) bool {
 	return member.Learner && c.isCurrent(member) && c.allowsPromotion()
 }
 
-// isFailedVoter reports whether member is a voter that a standby can replace, or that every reachable member has lost.
+// isFailedVoter reports whether member is a voter that a standby can replace, or one of more than three that every reachable member has lost.
 func (c *Core) isFailedVoter(member *peerv1.Member) bool {
 	peer, controller := c.findPeer(getController(member.RaftId)), c.findDesired(member)
 	if peer == nil || controller == nil || !c.canDemote(member) {
 		return false
 	}
-	hasLasted := func(since, timeout time.Duration) bool { return c.uptime-max(since, c.election.electedAt) >= timeout }
+	hasTimedOut := func(since time.Duration) bool {
+		return c.uptime-max(since, c.election.electedAt) >= voterFailureTimeout
+	}
 	hasReplacement := slices.ContainsFunc(c.log.membership.Members, func(other *peerv1.Member) bool {
 		return c.findDesired(other).GetRegion() == controller.Region && c.canPromote(other)
 	})
 	if hasReplacement {
-		return hasLasted(peer.currentAt, voterFailureTimeout)
+		return hasTimedOut(peer.currentAt)
 	}
-	return c.countVoters(isAnyMember) > cmp.Or(c.config.MinVoterCount, minPlacedRegionCount) &&
-		hasLasted(peer.observedAt, cmp.Or(c.config.DemotionTimeout, voterFailureTimeout))
+	// Two voters would need a forced recovery after the loss of either disk. See journal/voter-demotion.md.
+	return c.countVoters(isAnyMember) > minPlacedRegionCount && hasTimedOut(peer.observedAt)
 }
 
 // isSurplus reports whether member should become a standby: a second voter of its region, or a learner that awaits no promotion.

@@ -135,8 +135,6 @@ func (m *machine) start() {
 		Random:            rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 		MinCheckpointSize: w.profile.checkpointSize,
 		SavedMembership:   m.savedMembership,
-		MinVoterCount:     w.profile.minVoterCount,
-		DemotionTimeout:   w.profile.demotionTimeout,
 		DeletesController: func(command []byte, name string) bool {
 			return commandKind(command[0]) == commandRemoveLast && name == strconv.Itoa(len(w.machines))
 		},

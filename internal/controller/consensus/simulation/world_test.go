@@ -53,8 +53,6 @@ type profile struct {
 	placesVoters, startsPerRegion bool
 	// changesPlacement switches the placement, and the region of a controller.
 	changesPlacement bool
-	minVoterCount    int
-	demotionTimeout  time.Duration
 }
 
 // violation ends a run. It travels as a panic, because checkers run inside the core's callbacks.
