@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -62,10 +63,11 @@ func sendInPieces(conn net.Conn, data []byte) error {
 func runBindingScenario(t *testing.T, listener net.Listener, command []string, scenario, target string) (outcome scenarioOutcome) {
 	program := newProgram(t, slices.Concat(command, []string{scenario, strconv.Itoa(scenarioSeed), target})...)
 	var stderr bytes.Buffer
-	program.Stderr = &stderr
+	// A forked child would keep stderr open, so the timeout kills the process group.
+	program.Stderr, program.SysProcAttr = &stderr, &syscall.SysProcAttr{Setpgid: true}
 	requireNoError(t, program.Start())
 	deadline := time.Now().Add(scenarioTimeout)
-	defer time.AfterFunc(scenarioTimeout, func() { _ = program.Process.Kill() }).Stop()
+	defer time.AfterFunc(scenarioTimeout, func() { _ = syscall.Kill(-program.Process.Pid, syscall.SIGKILL) }).Stop()
 	defer func() {
 		_ = program.Wait()
 		outcome.exitState, outcome.stderr = program.ProcessState.String(), stderr.String()

@@ -99,7 +99,7 @@ class Client(_library.HandleOwner):
         _library.to_milliseconds(timeout)
         if self._finalizer.detach() and not _library.is_forked():
             try:
-                prepare_connections_for_close(self)
+                prepare_connections_for_close(self, timeout)
                 call_once("shutdown", self._handle, timeout=timeout, cancellation=None)
             finally:
                 _library.close_handle(self._handle)

@@ -24,6 +24,7 @@ _Self = TypeVar("_Self", bound="_Socket")
 
 # The most that one call copies. It exceeds the largest datagram.
 _CHUNK_SIZE = 1 << 18
+_EXIT_FLUSH_TIMEOUT = 30.0
 
 
 def abandon_handle(handle: int, is_reported: bool) -> None:
@@ -129,19 +130,22 @@ class Connection(_Socket):
     def _is_only_writer(self, thread: threading.Thread) -> bool:
         return self._writer is thread and not self._has_several_writers
 
-    def _flush_files(self) -> None:
+    def _flush_files(self, timeout: float | None) -> None:
         """Leaves the connection unfinished if a file may still hold data."""
         files = [file for file in list(self._output_files) if not file.closed]
         # The flush would wait for another thread that is blocked in the file.
         if files and not self._is_only_writer(threading.current_thread()):
             self._is_unfinished = True
             return
+        own_timeout, self._timeout = self._timeout, timeout
         try:
             for file in files:
                 file.flush()
         except OSError as error:
             self._is_unfinished = True
             warnings.warn(f"cannot flush a file of a holdfast.Connection: {error}", RuntimeWarning)
+        finally:
+            self._timeout = own_timeout
 
     def _update_exit_action(self) -> None:
         """A program that has run to its end has finished what only its main thread wrote. Another thread may be in mid-stream."""
@@ -207,11 +211,11 @@ def _list_written_connections() -> list[Connection]:
     return [connection for connection in connections if connection and connection._finalizer.alive and not _library.is_forked()]
 
 
-def prepare_connections_for_close(client: object) -> None:
+def prepare_connections_for_close(client: object, timeout: float | None) -> None:
     """Keeps the close of client from giving the end of the stream to a peer that lacks the data of a file."""
     for connection in _list_written_connections():
         if connection._client is client:
-            connection._flush_files()
+            connection._flush_files(timeout)
             if connection._is_unfinished:
                 abandon_handle(connection._handle, is_reported=True)
 
@@ -223,7 +227,7 @@ def _prepare_connections_for_exit() -> None:
     _is_exiting = True
     for connection in _list_written_connections():
         if connection._is_only_writer(threading.main_thread()):
-            connection._flush_files()
+            connection._flush_files(_EXIT_FLUSH_TIMEOUT)
             connection._update_exit_action()
 
 

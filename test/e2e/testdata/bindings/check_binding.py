@@ -123,6 +123,16 @@ class BindingTest(unittest.TestCase):
         dialed.close()
         self.assertRaisesRegex(holdfast.ConnectionReset, "queued data", self.client.close)
 
+    def test_timeout_of_close_limits_the_flush_of_a_file(self) -> None:
+        dialed, accepted = self.open_pair()
+        dialed.settimeout(None)
+        file = dialed.makefile("wb", 2 * len(PAYLOAD))
+        file.write(PAYLOAD)
+        with self.assertWarnsRegex(RuntimeWarning, "cannot flush"), contextlib.suppress(holdfast.Error):
+            self.client.close(0.3)
+        self.assertRaises(ConnectionResetError, receive_all, accepted)
+        self.assertRaises(holdfast.Closed, file.close)
+
     def test_signal_ends_the_close_of_a_client(self) -> None:
         signal.signal(signal.SIGINT, signal.default_int_handler)
         dialed, accepted = self.open_pair()
