@@ -55,4 +55,4 @@ So the link would take over the parent's names, and needs its own path to the se
 | a4c814ac | 6 of 36 | 1 |
 | The same, deleting abandoned flows as soon as the DNS sockets close | 5 of 36 | 2 |
 
-I guessed that a query which reuses a source port follows a stale conntrack entry to the closed socket. Deleting those entries earlier changed nothing, so I dropped that change. The cause is not known, and the test is unchanged.
+I guessed that a query which reuses a source port follows a stale conntrack entry to the closed socket. Deleting those entries earlier changed nothing, so I dropped that change. The cause was [found later](bugs/query-inherits-conntrack-entry.md).

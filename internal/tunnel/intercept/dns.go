@@ -56,13 +56,11 @@ type dnsService struct {
 	ctx                  context.Context
 	cancel               context.CancelFunc
 	queries, connections *tunnel.TaskTable
-	// activity is notified at each query.
-	activity chan struct{}
 }
 
 func newDNSService(responder *responder) *dnsService {
 	s := &dnsService{
-		responder: responder, activity: make(chan struct{}, 1),
+		responder:   responder,
 		queries:     tunnel.NewTaskTable(resources.ComputeDescriptorShare(maxForwardedQueries, queryDivisor)),
 		connections: tunnel.NewTaskTable(resources.ComputeDescriptorShare(maxDNSConnections, connectionDivisor)),
 	}
@@ -150,7 +148,7 @@ func (s *dnsService) serveSockets(hostPort string, findServer findServerFunc) (*
 
 // findRedirectedServer is the findServerFunc of redirected queries.
 func (s *dnsService) findRedirectedServer(network string, client, local netip.AddrPort) (nameServer, bool) {
-	original, isRedirected := findOriginalDestination(network, client, local)
+	original, isRedirected := findOriginalDestination(network, s.options.selectZone(network, local.Port()), client, local)
 	if !isRedirected || original.Addr() == s.options.getDNSAddress() {
 		return nameServer{}, isRedirected
 	}
@@ -158,7 +156,6 @@ func (s *dnsService) findRedirectedServer(network string, client, local netip.Ad
 }
 
 func (s *dnsService) answerDatagram(key tunnel.FlowKey, payload []byte, findServer findServerFunc, sendReply func([]byte)) {
-	notify(s.activity)
 	pending := s.queries.Start(s.ctx, key.Source.Addr())
 	defer pending.Finish()
 	server, isAccepted := findServer(address.UDP, key.Source, key.Destination)

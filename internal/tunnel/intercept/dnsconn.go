@@ -50,7 +50,6 @@ func (s *dnsService) answerStreams(listener net.Listener, findServer findServerF
 		}
 		// The client reads EOF only if serve or relayReplies has found an orderly end.
 		relay.SetResetOnClose(conn, true)
-		notify(s.activity)
 		client := toClientAddress(conn.RemoteAddr())
 		server, isAccepted := findServer(address.TCP, client, toClientAddress(conn.LocalAddr()))
 		if !isAccepted {

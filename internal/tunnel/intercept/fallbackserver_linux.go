@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
@@ -24,8 +23,7 @@ type fallbackServer struct {
 	sockets  socketGroup
 	ports    redirectPorts
 	// releaseDevice is nil unless the server reads the device.
-	releaseDevice   func()
-	isTunnelServing atomic.Bool
+	releaseDevice func()
 	// discoveryRequests starts discoverStoppedPrefixes. network is as in nat64State.
 	discoveryRequests chan struct{}
 	network           string
@@ -41,13 +39,6 @@ func newFallbackServer(options Options, owner rank, watcher *watcher) *fallbackS
 
 // SetCoverage must precede the first Reconcile.
 func (s *fallbackServer) SetCoverage(coverage dnsCoverage) { s.coverage.current.Store(&coverage) }
-
-// SetTunnelServing says whether the tunnel's redirects precede this server's.
-func (s *fallbackServer) SetTunnelServing(isServing bool) {
-	if !s.isTunnelServing.Swap(isServing) && isServing {
-		notify(s.service.activity)
-	}
-}
 
 // Reconcile serves the redirected queries that the tunnel does not take, and the device unless handle is noDevice.
 func (s *fallbackServer) Reconcile(handle deviceHandle) (err error) {
@@ -71,11 +62,8 @@ func (s *fallbackServer) Reconcile(handle deviceHandle) (err error) {
 }
 
 func (s *fallbackServer) openSockets() (err error) {
-	if s.sockets != nil {
-		return nil
-	}
-	if s.sockets, s.ports, err = s.service.ServeRedirects(); s.sockets != nil {
-		go s.returnFlows(s.ports)
+	if s.sockets == nil {
+		s.sockets, s.ports, err = s.service.ServeRedirects()
 	}
 	return err
 }
@@ -118,7 +106,6 @@ func (s *fallbackServer) takeDevice(handle deviceHandle) error {
 	tasks.Go(func() {
 		repeatTask(ctx, s.discoveryRequests, discoveryInterval, func() { s.discoverStoppedPrefixes(ctx) })
 	})
-	deleteAbandonedFlows()
 	orphans, linkIndex := s.system.ListConnections(), s.system.linkIndex
 	stack.ResetOrphans(orphans)
 	if len(orphans) == 0 {
@@ -129,8 +116,6 @@ func (s *fallbackServer) takeDevice(handle deviceHandle) error {
 		case <-ctx.Done():
 		case <-time.After(orphanResetDuration):
 			withdrawDeviceRoutes(options, linkIndex)
-			// The kernel may have closed a killed tunnel's sockets after its connection.
-			deleteAbandonedFlows()
 		}
 	})
 	return err
@@ -144,21 +129,6 @@ func (s *fallbackServer) ReleaseDevice() {
 	}
 }
 
-// returnFlows lets the tunnel have the clients that this server has taken during its start or a pause, even if they keep their socket.
-func (s *fallbackServer) returnFlows(ports redirectPorts) {
-	for {
-		select {
-		case <-s.service.ctx.Done():
-			return
-		case <-s.service.activity:
-		}
-		time.Sleep(leaseRenewalInterval)
-		if s.service.Drain(); s.isTunnelServing.Load() {
-			deleteRedirectedFlows(ports)
-		}
-	}
-}
-
 // Close leaves the refusal of queries in place.
 func (s *fallbackServer) Close() {
 	_ = s.dns.Release()
@@ -166,6 +136,5 @@ func (s *fallbackServer) Close() {
 	s.service.Drain()
 	s.sockets.Close()
 	s.service.Close()
-	s.dns.resolved.Close()
-	deleteAbandonedFlows()
+	_ = s.dns.Close()
 }

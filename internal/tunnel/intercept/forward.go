@@ -80,8 +80,6 @@ type nameServers struct {
 	prepareSocket func(server nameServer, descriptor uintptr)
 	// protectSocket, if set, takes its place, and can fail the query.
 	protectSocket netdial.ControlFunc
-	// deleteFlow, if set, removes the kernel's record of a UDP flow.
-	deleteFlow func(source, destination netip.AddrPort)
 }
 
 // isListed reports whether the system uses server, on any link.
@@ -239,11 +237,6 @@ func (n *nameServers) exchangeQuery(ctx context.Context, server nameServer, quer
 	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })()
 	conn := &dns.Conn{Conn: socket}
 	_, isDatagram := socket.(net.PacketConn)
-	if isDatagram && n.deleteFlow != nil {
-		local := toClientAddress(socket.LocalAddr())
-		n.deleteFlow(local, server.AddrPort)
-		defer n.deleteFlow(local, server.AddrPort)
-	}
 	if isDatagram {
 		// Some servers exceed the size that the query allows.
 		conn.UDPSize = uint16(max(getUDPSize(query.Msg), dns.DefaultMsgSize))

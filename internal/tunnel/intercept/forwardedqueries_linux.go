@@ -27,7 +27,7 @@ const (
 // dropped. A client reaches a name server that the machine's firewall denies it only if it may use the device, and the server is the machine's own.
 //
 // A probe is a query that keeps its destination, so that the firewall judges it, and is dropped behind the firewall.
-// Each UDP flow to another server starts as one, and serveQueryLog answers it. An accepted TCP probe approves the next attempts.
+// Each UDP query to another server is one, and serveQueryLog answers it. An accepted TCP probe approves the next attempts.
 //
 // Approved queries, and those to the machine's servers, go to the device. If the firewall drops one, the client's next is a probe. If the firewall
 // accepts that, the client's queries to that server stay probes, or over TCP go to a socket, for as long as they arrive. See journal/tunnel-resolver.md.
@@ -39,7 +39,7 @@ type forwardedQueryPaths struct {
 	permits, socketAttempts filledSet
 	// approvals holds such pairs for each of dnsProtocols.
 	approvals map[byte]filledSet
-	// choices holds the chain that translates the queries of each of dnsProtocols. gates holds the one that precedes it for other servers than the machine's.
+	// choices holds the chain that chooses the path for each of dnsProtocols. gates holds the one that precedes it for other servers than the machine's.
 	choices, gates map[byte]*ruleChain
 	// forward takes the probes of every table that it precedes, as the prerouting chain takes their queries.
 	forward *ruleChain
@@ -71,74 +71,106 @@ func (p *forwardedQueryPaths) loadClient() statement {
 	return p.family.loadAddress(p.family.sourceOffset)
 }
 
-// loadPair loads the client and the name server that it has chosen.
-func (p *forwardedQueryPaths) loadPair() statement {
+func (p *forwardedQueryPaths) getServerRegister() uint32 {
 	const wordSize = 4
-	serverRegister := unix.NFT_REG32_00 + p.family.addressType.Bytes/wordSize
-	return append(p.loadClient(), &expr.Ct{Key: p.family.destinationKey, Register: serverRegister, Direction: originalDirection})
+	return unix.NFT_REG32_00 + p.family.addressType.Bytes/wordSize
 }
 
-// matchProbes returns the alternative conditions of a probe. One needs no mark, because the firewall may overwrite that.
-func (p *forwardedQueryPaths) matchProbes(protocol byte) []statement {
-	isFirstPacket := isConnectSegment
-	if protocol == unix.IPPROTO_UDP {
-		// The third byte, which starts the count of answers, spares most later packets of another protocol's flow.
-		isFirstPacket = loadTransportBytes(questionCountOffset, 3).equals(0, 1, 0)
-	}
-	isFamily := loadMeta(expr.MetaKeyNFPROTO).equals(p.family.protocol)
-	return []statement{
-		slices.Concat(isFamily, matchProtocol(protocol), matchConnectionMark(redirectedMark), isOriginalDirection),
-		slices.Concat(isFamily, matchPort(protocol, dnsPort), isOriginalDirection, isFirstPacket, hasRemoteDestination),
-	}
+// loadPair loads the client and the name server of a query that has not been translated.
+func (p *forwardedQueryPaths) loadPair() statement {
+	return append(p.loadClient(), &expr.Payload{
+		DestRegister: p.getServerRegister(), Base: expr.PayloadBaseNetworkHeader, Offset: p.family.destinationOffset, Len: p.family.addressType.Bytes,
+	})
+}
+
+// loadTranslatedPair is loadPair for one that has.
+func (p *forwardedQueryPaths) loadTranslatedPair() statement {
+	return append(p.loadClient(), &expr.Ct{Key: p.family.destinationKey, Register: p.getServerRegister(), Direction: originalDirection})
 }
 
 var hasRemoteDestination = loadDestinationType().equals(encodeNative(unix.RTN_UNICAST)...)
 
-// build takes the address of the DNS server inside the device, which is invalid if the process does not read the device.
-func (p *forwardedQueryPaths) build(deviceServer netip.Addr, ports redirectPorts) (sets []filledSet, chains []*ruleChain) {
-	client, pair := p.loadClient(), p.loadPair()
-	// A translation to the same address keeps a query from the later tables.
-	toProbe := slices.Concat(setConnectionMark(redirectedMark), p.family.loadAddress(p.family.destinationOffset),
-		statement{&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(p.family.protocol), RegAddrMin: register}})
+// pathActions holds the end of a rule for each path.
+type pathActions struct{ toDevice, toSocket, toProbe statement }
+
+// buildTranslations leaves toDevice nil if deviceServer is invalid.
+func (p *forwardedQueryPaths) buildTranslations(protocol byte, deviceServer netip.Addr, port uint16) pathActions {
+	// nft can load its own listing of a translation to a port only after a match of the protocol.
+	isProtocol := matchProtocol(protocol)
+	actions := pathActions{
+		toSocket: slices.Concat(isProtocol, redirectTo(port)),
+		// A translation to the same address keeps a query from the later tables.
+		toProbe: slices.Concat(setConnectionMark(redirectedMark), p.family.loadAddress(p.family.destinationOffset),
+			statement{&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(p.family.protocol), RegAddrMin: register}}),
+	}
+	if deviceServer.IsValid() {
+		actions.toDevice = slices.Concat(isProtocol, translateTo(p.family, loadConstant(deviceServer.AsSlice()), forwardedQueryPort))
+	}
+	return actions
+}
+
+// addChoiceRules fills the gate and the choice of protocol. toPermittedPath is for the clients that the firewall keeps from the device.
+func (p *forwardedQueryPaths) addChoiceRules(protocol byte, actions pathActions, toPermittedPath statement) {
+	client, pair, choice, gate := p.loadClient(), p.loadPair(), p.choices[protocol], p.gates[protocol]
+	gate.addRule(pair.isIn(p.approvals[protocol]), jumpTo(choice))
+	gate.addRule(actions.toProbe)
+	if actions.toDevice == nil {
+		choice.addRule(actions.toSocket)
+		return
+	}
+	choice.addRule(client.isIn(p.devicePasses), actions.toDevice)
+	choice.addRule(pair.isIn(p.permits), pair.isNotIn(p.socketAttempts), pair.addTo(p.socketAttempts, 0), pair.addTo(p.permits, revokedPermitTimeout))
+	choice.addRule(pair.isIn(p.permits), toPermittedPath)
+	// A probe for an address of this machine would not pass the forward hook.
+	choice.addRule(client.isIn(p.deviceAttempts), hasRemoteDestination, actions.toProbe)
+	choice.addRule(client.addTo(p.deviceAttempts, 0))
+	choice.addRule(actions.toDevice)
+}
+
+// build adds the translation of each conntrackZone to prerouting. deviceServer is the address of the DNS server inside
+// the device, and is invalid if the process does not read the device.
+func (p *forwardedQueryPaths) build(prerouting *ruleChain, deviceServer netip.Addr, deviceZone conntrackZone, ports redirectPorts) (sets []filledSet, chains []*ruleChain) {
+	client, pair, isFamily, socketZone := p.loadClient(), p.loadPair(), matchFamily(p.family), getSocketZone(ports.udp)
+	isUDP := slices.Concat(isFamily, matchProtocol(unix.IPPROTO_UDP))
+	translations := p.buildTranslations(unix.IPPROTO_UDP, deviceServer, ports.udp)
+	zones := pathActions{toSocket: chooseZone(socketZone), toProbe: chooseZone(probeZone)}
+	prerouting.addRule(isUDP, matchZone(socketZone), translations.toSocket)
+	prerouting.addRule(isUDP, matchZone(probeZone), translations.toProbe)
+	if deviceServer.IsValid() {
+		zones.toDevice = chooseZone(deviceZone)
+		prerouting.addRule(isUDP, matchZone(deviceZone), translations.toDevice)
+	}
+	onAcceptance := map[byte]statement{}
+	for protocol, approvals := range p.approvals {
+		onAcceptance[protocol] = pair.addTo(approvals, 0)
+	}
+	if ports.hasQueryLog {
+		onAcceptance[unix.IPPROTO_UDP] = statement{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: ports.udp}}
+		p.addChoiceRules(unix.IPPROTO_UDP, zones, zones.toProbe)
+	} else {
+		p.addChoiceRules(unix.IPPROTO_UDP, zones, zones.toSocket)
+	}
+	translations = p.buildTranslations(unix.IPPROTO_TCP, deviceServer, ports.tcp)
+	p.addChoiceRules(unix.IPPROTO_TCP, translations, translations.toSocket)
+
 	input := newBaseChain("input_"+p.family.addressType.Name, nftables.ChainTypeFilter, nftables.ChainHookInput, afterFirewallPriority)
-	isRedirected := slices.Concat(matchConnectionMark(redirectedMark), isOriginalDirection)
-	isToDevice := matchDevice(expr.MetaKeyOIFGROUP)
+	isRedirected, isToDevice := slices.Concat(matchConnectionMark(redirectedMark), isOriginalDirection), matchDevice(expr.MetaKeyOIFGROUP)
+	accepted := map[byte]*ruleChain{}
+	for _, protocol := range dnsProtocols {
+		input.addRule(matchPort(protocol, ports.getPort(protocol)), isRedirected, p.loadTranslatedPair().isIn(p.permits), p.loadTranslatedPair().addTo(p.permits, 0))
+		chain := newChain("accepted_" + p.choices[protocol].Name)
+		chain.addRule(client.isIn(p.deviceAttempts), pair.addTo(p.permits, 0))
+		chain.addRule(pair.isIn(p.permits), pair.addTo(p.permits, 0))
+		chain.addRule(onAcceptance[protocol])
+		chain.addRule(applyVerdict(expr.VerdictDrop))
+		accepted[protocol] = chain
+		sets, chains = append(sets, p.approvals[protocol]), append(chains, p.choices[protocol], p.gates[protocol], chain)
+	}
+	p.forward.addRule(isUDP, matchZone(probeZone), jumpTo(accepted[unix.IPPROTO_UDP]))
 	p.forward.addRule(isRedirected, isToDevice, client.addTo(p.devicePasses, 0))
 	p.forward.addRule(isToDevice, applyVerdict(expr.VerdictAccept))
-	for _, protocol := range dnsProtocols {
-		choice, gate, port := p.choices[protocol], p.gates[protocol], ports.getPort(protocol)
-		// nft can load its own listing of a translation to a port only after a match of the protocol.
-		isProtocol := matchProtocol(protocol)
-		toPermittedPath, onAcceptance := redirectTo(port), pair.addTo(p.approvals[protocol], 0)
-		if protocol == unix.IPPROTO_UDP && ports.hasQueryLog {
-			toPermittedPath, onAcceptance = toProbe, statement{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: port}}
-		}
-		if deviceServer.IsValid() {
-			toDevice := translateTo(p.family, loadConstant(deviceServer.AsSlice()), forwardedQueryPort)
-			choice.addRule(isProtocol, client.isIn(p.devicePasses), toDevice)
-			choice.addRule(pair.isIn(p.permits), pair.isNotIn(p.socketAttempts),
-				pair.addTo(p.socketAttempts, 0), pair.addTo(p.permits, revokedPermitTimeout))
-			choice.addRule(isProtocol, pair.isIn(p.permits), toPermittedPath)
-			// A probe for an address of this machine would not pass the forward hook.
-			choice.addRule(client.isIn(p.deviceAttempts), hasRemoteDestination, toProbe)
-			choice.addRule(client.addTo(p.deviceAttempts, 0))
-			choice.addRule(isProtocol, toDevice)
-		} else {
-			choice.addRule(isProtocol, redirectTo(port))
-		}
-		gate.addRule(pair.isIn(p.approvals[protocol]), jumpTo(choice))
-		gate.addRule(toProbe)
-		input.addRule(matchPort(protocol, port), isRedirected, pair.isIn(p.permits), pair.addTo(p.permits, 0))
-
-		accepted := newChain("accepted_" + choice.Name)
-		accepted.addRule(client.isIn(p.deviceAttempts), pair.addTo(p.permits, 0))
-		accepted.addRule(pair.isIn(p.permits), pair.addTo(p.permits, 0))
-		accepted.addRule(onAcceptance)
-		accepted.addRule(applyVerdict(expr.VerdictDrop))
-		for _, isProbe := range p.matchProbes(protocol) {
-			p.forward.addRule(isProbe, jumpTo(accepted))
-		}
-		sets, chains = append(sets, p.approvals[protocol]), append(chains, choice, gate, accepted)
-	}
+	// The firewall may have overwritten the mark of a probe. A connection that another program has translated is none.
+	isUntranslated := loadConntrack(expr.CtKeySTATUS).hasBits(destinationNATStatus, 0)
+	p.forward.addRule(isFamily, matchPort(unix.IPPROTO_TCP, dnsPort), isOriginalDirection, isUntranslated, hasRemoteDestination, jumpTo(accepted[unix.IPPROTO_TCP]))
 	return append(sets, p.deviceAttempts, p.devicePasses, p.permits, p.socketAttempts), append(chains, p.forward, input)
 }

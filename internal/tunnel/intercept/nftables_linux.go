@@ -22,6 +22,8 @@ const (
 	sourcePortOffset, destinationPortOffset, tcpFlagsOffset = 0, 2, 13
 	tcpFlagSYN, tcpFlagACK                                  = 0x02, 0x10
 	originalDirection, replyDirection                       = 0, 1
+	// destinationNATStatus is IPS_DST_NAT of linux/netfilter/nf_conntrack_common.h.
+	destinationNATStatus = 1 << 5
 )
 
 // ipVersion describes an address family to nftables.
@@ -46,8 +48,12 @@ func getIPVersion(ip netip.Addr) ipVersion {
 }
 
 func (v ipVersion) loadAddress(offset uint32) statement {
-	return append(loadMeta(expr.MetaKeyNFPROTO).equals(v.protocol),
+	return append(matchFamily(v),
 		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: v.addressType.Bytes})
+}
+
+func matchFamily(version ipVersion) statement {
+	return loadMeta(expr.MetaKeyNFPROTO).equals(version.protocol)
 }
 
 func matchSource(ip netip.Addr) statement {
@@ -148,9 +154,14 @@ func replaceConnectionMark(mask, value uint32) statement {
 		&expr.Ct{Key: expr.CtKeyMARK, Register: register, SourceRegister: true})
 }
 
-// setDefaultZone makes a later choice of a conntrack zone, and notrack, do nothing.
-func setDefaultZone() statement {
-	return append(loadConstant([]byte{0, 0}), &expr.Ct{Key: expr.CtKeyZONE, Register: register, SourceRegister: true})
+// chooseZone ends a chain that precedes conntrack. A later choice of a zone, and notrack, do nothing.
+func chooseZone(zone conntrackZone) statement {
+	setZone := statement{&expr.Ct{Key: expr.CtKeyZONE, Register: register, SourceRegister: true}}
+	return slices.Concat(loadConstant(binary.NativeEndian.AppendUint16(nil, uint16(zone))), setZone, applyVerdict(expr.VerdictAccept))
+}
+
+func matchZone(zone conntrackZone) statement {
+	return loadConntrack(expr.CtKeyZONE).equals(binary.NativeEndian.AppendUint16(nil, uint16(zone))...)
 }
 
 func applyVerdict(kind expr.VerdictKind) statement { return statement{&expr.Verdict{Kind: kind}} }

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"maps"
 	"net/netip"
+	"slices"
 
 	"github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -25,7 +27,7 @@ const (
 const logBufferSize = 4 << 20
 
 // serveQueryLog answers the UDP probes of forwardedQueryPaths, which the kernel copies to the NFLOG group with the number
-// of socket's port. Each probe becomes a flow that is redirected to socket. It returns nil if the kernel refuses the group.
+// of socket's port. Each is answered as if it had been redirected to socket. It returns nil if the kernel refuses the group.
 func (s *dnsService) serveQueryLog(socket *dnsSocket, port uint16) io.Closer {
 	conn, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
@@ -85,10 +87,14 @@ func parseDatagram(packet []byte) (key tunnel.FlowKey, payload []byte) {
 	return key, datagram.Payload()
 }
 
-// selectLocalAddress returns a routable address of this machine in the IP version of client, if possible one of the link with linkIndex.
+// selectLocalAddress returns the lowest routable address of this machine in the IP version of client, if possible of the link with linkIndex.
 func selectLocalAddress(linkIndexes map[netip.Addr]int, linkIndex int, client netip.Addr) (selected netip.Addr) {
-	for ip, index := range linkIndexes {
-		if ip.Is4() == client.Is4() && ip.IsGlobalUnicast() && (index == linkIndex || !selected.IsValid()) {
+	for _, ip := range slices.SortedFunc(maps.Keys(linkIndexes), netip.Addr.Compare) {
+		switch {
+		case ip.Is4() != client.Is4() || !ip.IsGlobalUnicast():
+		case linkIndexes[ip] == linkIndex:
+			return ip
+		case !selected.IsValid():
 			selected = ip
 		}
 	}

@@ -51,6 +51,13 @@ func (r rank) getPriority(current stage) nftables.ChainPriority {
 	return nftables.ChainPriority(firstPriority + int32(r)*int32(stageCount) + int32(current))
 }
 
+// getZonePriority is getPriority for the chains that choose a conntrackZone. They follow the reassembly of fragments at -400,
+// and precede the raw chains of other rulesets.
+func (r rank) getZonePriority(current stage) nftables.ChainPriority {
+	const distance = 240
+	return r.getPriority(current) - distance
+}
+
 func (r rank) getMark() uint32 { return forwardedQueryMark | uint32(r)<<rankShift }
 
 // getTrafficClass identifies the tunnel's own queries after another ruleset has overwritten their mark.

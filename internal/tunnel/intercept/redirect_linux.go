@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/google/nftables"
@@ -23,22 +24,8 @@ const (
 	// leaseDuration is below the 5 s after which a C library asks its next server.
 	leaseDuration        = 4 * time.Second
 	leaseRenewalInterval = time.Second
-	// questionCountOffset is from the start of the UDP header.
-	questionCountOffset = 8 + 4
+	leaseSetName         = "lease"
 )
-
-// queryMatcher describes the packets that are DNS queries for one tunnel to inspect: all to port 53, and those to the
-// system's name servers on other ports. Its redirectTables and its refusalTable share it.
-type queryMatcher struct {
-	rank          rank
-	interfaceName string
-	// servers are the system's name servers, without zones.
-	servers []netip.AddrPort
-	// exempt holds the covered addresses whose port 53 is outside the tunnel.
-	exempt []exemption
-	// forwardedFamilies holds the IP versions in which the machine forwards packets.
-	forwardedFamilies []ipVersion
-}
 
 // redirect describes where a process takes queries.
 type redirect struct {
@@ -48,93 +35,18 @@ type redirect struct {
 	readsDevice bool
 }
 
-// actionFunc returns the end of a rule for the queries of an IP version and a transport protocol.
-type actionFunc func(family ipVersion, protocol byte) statement
-
-var ipVersions, dnsProtocols = []ipVersion{ipVersion4, ipVersion6}, []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP}
-
-// addServerRules adds the rules for the queries to server. A server on another port than 53 may use TCP for TLS.
-func addServerRules(chain *ruleChain, server netip.AddrPort, getAction actionFunc) {
-	for _, protocol := range dnsProtocols {
-		if protocol == unix.IPPROTO_UDP || server.Port() == dnsPort {
-			chain.addRule(matchDestination(server.Addr()), matchPort(protocol, server.Port()), getAction(getIPVersion(server.Addr()), protocol))
-		}
-	}
-}
-
-// addPortRules adds the rules for the queries to port 53 that meet conditions. Other protocols on that UDP port pass.
-func addPortRules(chain *ruleChain, families []ipVersion, getAction actionFunc, conditions ...statement) {
-	hasOneQuestion := loadTransportBytes(questionCountOffset, 2).equals(0, 1)
-	for _, family := range families {
-		isFamily := append(loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol), slices.Concat(conditions...)...)
-		chain.addRule(isFamily, matchPort(unix.IPPROTO_UDP, dnsPort), hasOneQuestion, getAction(family, unix.IPPROTO_UDP))
-		chain.addRule(isFamily, matchPort(unix.IPPROTO_TCP, dnsPort), getAction(family, unix.IPPROTO_TCP))
-	}
-}
-
-// newOutputChain returns a chain for this machine's queries, which so far passes those that have been inspected.
-func (m queryMatcher) newOutputChain(name string, current stage) *ruleChain {
-	chain := newBaseChain(name, nftables.ChainTypeNAT, nftables.ChainHookOutput, m.rank.getPriority(current))
-	for sender := m.rank; sender < rankCount; sender++ {
-		chain.addRule(sender.matchMark(), applyVerdict(expr.VerdictAccept))
-		chain.addRule(loadMeta(expr.MetaKeyPRIORITY).equals(encodeNative(sender.getTrafficClass())...), applyVerdict(expr.VerdictAccept))
-	}
-	for _, mark := range []uint32{bypassMark, uninspectedMark} {
-		chain.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(mark)...), applyVerdict(expr.VerdictAccept))
-	}
-	return chain
-}
-
-// newPreroutingChain is newOutputChain for the queries of other machines and of containers.
-func (m queryMatcher) newPreroutingChain(name string, current stage) *ruleChain {
-	chain := newBaseChain(name, nftables.ChainTypeNAT, nftables.ChainHookPrerouting, m.rank.getPriority(current))
-	chain.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(refusedMark)...), applyVerdict(expr.VerdictAccept))
-	return chain
-}
-
-// addOutputRules ends a chain of newOutputChain. A name server behind a tunnel is a service like any other.
-func (m queryMatcher) addOutputRules(chain *ruleChain, getAction actionFunc) {
-	chain.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
-	for _, server := range m.servers {
-		if server.Port() != dnsPort {
-			addServerRules(chain, server, getAction)
-		}
-	}
-	addPortRules(chain, ipVersions, getAction)
-}
-
-// addPreroutingRules ends a chain of newPreroutingChain. It leaves the queries to this machine's own servers alone.
-// getExemptAction serves the addresses in m.exempt.
-func (m queryMatcher) addPreroutingRules(chain *ruleChain, getExemptAction, getAction actionFunc) {
-	outputName := statement{&expr.Fib{Register: register, FlagDADDR: true, FlagMARK: true, ResultOIFNAME: true}}
-	paddedName := make([]byte, unix.IFNAMSIZ)
-	copy(paddedName, m.interfaceName)
-	isQuery := loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...)
-	chain.addRule(isQuery, loadDestinationType().compare(expr.CmpOpNeq, encodeNative(unix.RTN_UNICAST)), applyVerdict(expr.VerdictAccept))
-	for _, entry := range m.exempt {
-		if family := getIPVersion(entry.subnet.Addr()); slices.Contains(m.forwardedFamilies, family) {
-			addPortRules(chain, []ipVersion{family}, getExemptAction, matchExemption(entry))
-		}
-	}
-	// This lookup has no ports, so only outboundMark makes it reach routingTable.
-	clearMark := setPacketMark(outboundMark, 0)
-	chain.addRule(isQuery, setPacketMark(outboundMark, outboundMark), outputName.equals(paddedName...), clearMark, applyVerdict(expr.VerdictAccept))
-	chain.addRule(isQuery, clearMark)
-	addPortRules(chain, m.forwardedFamilies, getAction)
-}
-
 // redirectTable brings a process the queries that are addressed to any name server.
 //
 // So the system's servers can stay in resolv.conf, where they serve after a power loss, although musl asks all of them
 // at once. The kernel lets no other process change this table, and deletes it when the process ends.
-// The tunnel's acts only under a lease, so that the resolver process takes the queries while the tunnel is paused.
+// It takes queries only under a lease. The tunnel's expires, so that the resolver process takes them while the tunnel is paused.
 type redirectTable struct {
 	options Options
 	stage   stage
 	table   *nftables.Table
 	// conn owns the table. It and stopRenewal are nil before the first Set.
 	conn        *nftables.Conn
-	stopRenewal context.CancelFunc
+	stopRenewal func()
 	// current is nil while there is no table.
 	current *redirect
 }
@@ -156,30 +68,25 @@ func (r *redirectTable) Set(expected redirect) (isChanged bool, err error) {
 		if r.conn, err = nftables.New(nftables.AsLasting()); err != nil {
 			return false, fmt.Errorf("redirect DNS queries with nftables: %w", err)
 		}
-		var ctx context.Context
-		if ctx, r.stopRenewal = context.WithCancel(context.Background()); r.stage == tunnelStage {
-			go repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx, expected.rank) })
-		}
+		r.stopRenewal = r.startRenewal(expected.rank)
 	}
-	// Some kernels refuse payload writes in a user namespace, and some lack conntrack zones or the log statement.
-	original, zones := buildOriginalDestinationChains(expected), r.buildReplyZoneChains(expected.ports)
-	err = r.replaceContent(expected, slices.Concat(original, zones), zones, original, nil)
+	// Some kernels refuse payload writes in a user namespace, and some lack the log statement, or a reject before routing.
+	original, resets := buildOriginalDestinationChains(expected), buildResetChains(expected.queryMatcher)
+	optionalChains := [][]*ruleChain{slices.Concat(original, resets), original, resets, nil}
+	err = r.replaceContent(expected, optionalChains)
 	if unlogged := expected; err != nil && expected.ports.hasQueryLog {
 		unlogged.ports.hasQueryLog = false
-		err = r.replaceContent(unlogged, slices.Concat(original, zones), zones, original, nil)
+		err = r.replaceContent(unlogged, optionalChains)
 	}
 	if err != nil {
 		return false, fmt.Errorf("redirect DNS queries with nftables: %w", err)
-	}
-	if previous := r.current; previous == nil || !reflect.DeepEqual(previous.queryMatcher, expected.queryMatcher) {
-		deleteUnredirectedFlows(expected.servers)
 	}
 	r.current = &expected
 	return true, nil
 }
 
 // replaceContent adds the first of optionalChains that the kernel accepts.
-func (r *redirectTable) replaceContent(expected redirect, optionalChains ...[]*ruleChain) (err error) {
+func (r *redirectTable) replaceContent(expected redirect, optionalChains [][]*ruleChain) (err error) {
 	for _, optional := range optionalChains {
 		sets, chains := r.build(expected)
 		if err = replaceTable(r.conn, r.table, sets, append(chains, optional...)); err == nil {
@@ -187,6 +94,19 @@ func (r *redirectTable) replaceContent(expected redirect, optionalChains ...[]*r
 		}
 	}
 	return err
+}
+
+// startRenewal returns a function after which no renewal is sent.
+func (r *redirectTable) startRenewal(owner rank) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	if r.stage == tunnelStage {
+		task.Go(func() { repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx, owner) }) })
+	}
+	return func() {
+		cancel()
+		task.Wait()
+	}
 }
 
 // renewLease sends an empty datagram, because a transaction would wake every program that watches nftables.
@@ -224,81 +144,107 @@ func (p redirectPorts) getPort(protocol byte) uint16 {
 	return p.udp
 }
 
+// build returns two pairs of chains. The first chooses the conntrackZone of each UDP query. The second translates a flow's
+// first packet: by that zone alone, or over TCP by the rules with which the first pair chooses.
 func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ruleChain) {
-	output, prerouting := expected.newOutputChain("output", r.stage), expected.newPreroutingChain("prerouting", r.stage)
-	leased, paths := []*ruleChain{output, prerouting}, map[ipVersion]*forwardedQueryPaths{}
+	lease, isLeaseExpired, renewal := r.buildLease(expected.rank)
+	zoning := expected.newChains("zone_%s", nftables.ChainTypeFilter, expected.rank.getZonePriority(r.stage))
+	translation := expected.newChains("%s", nftables.ChainTypeNAT, expected.rank.getPriority(r.stage))
+	var deviceServers map[ipVersion]netip.Addr
+	if expected.readsDevice {
+		deviceServers = map[ipVersion]netip.Addr{ipVersion4: r.options.getDNSAddress(), ipVersion6: r.options.getDNSIPv6Address()}
+	}
+	paths := map[ipVersion]*forwardedQueryPaths{}
 	for _, family := range expected.forwardedFamilies {
 		paths[family] = newForwardedQueryPaths(family, expected.rank.getPriority(r.stage)-rank(0).getPriority(tunnelStage))
-		leased = append(leased, paths[family].forward)
-	}
-	if r.stage == tunnelStage {
-		lease, renewal := r.buildLease(expected.rank, leased...)
-		sets, chains = append(sets, lease), append(chains, renewal)
-	}
-	takeLocal := func(family ipVersion, protocol byte) statement {
-		return translateTo(family, family.loadAddress(family.sourceOffset), expected.ports.getPort(protocol))
-	}
-	takeForwarded := func(family ipVersion, protocol byte) statement { return jumpTo(paths[family].choices[protocol]) }
-	takeOwnLocal, takeOwnForwarded := takeLocal, takeForwarded
-	var targets map[ipVersion]netip.Addr
-	if expected.readsDevice {
-		targets = map[ipVersion]netip.Addr{ipVersion4: r.options.getDNSAddress(), ipVersion6: r.options.getDNSIPv6Address()}
-		// A translation to the same address keeps a query from the later tables.
-		takeOwnLocal = func(family ipVersion, _ byte) statement {
-			return translateTo(family, loadConstant(targets[family].AsSlice()), dnsPort)
-		}
-		takeOwnForwarded = takeOwnLocal
-	}
-	for _, family := range expected.forwardedFamilies {
-		pathSets, pathChains := paths[family].build(targets[family], expected.ports)
+		paths[family].forward.addRule(isLeaseExpired, applyVerdict(expr.VerdictAccept))
+		pathSets, pathChains := paths[family].build(translation.prerouting, deviceServers[family], r.options.getDeviceZone(), expected.ports)
 		sets, chains = append(sets, pathSets...), append(chains, pathChains...)
 	}
-	addServerRules(output, r.getOwnServer(), takeOwnLocal)
-	expected.addOutputRules(output, takeLocal)
-	if slices.Contains(expected.forwardedFamilies, ipVersion4) {
-		addServerRules(prerouting, r.getOwnServer(), takeOwnForwarded)
+	socketZone := getSocketZone(expected.ports.udp)
+	translateLocal := actionFunc(func(family ipVersion, protocol byte) statement {
+		return translateTo(family, family.loadAddress(family.sourceOffset), expected.ports.getPort(protocol))
+	})
+	for _, family := range ipVersions {
+		translation.output.addRule(matchFamily(family), matchProtocol(unix.IPPROTO_UDP), matchZone(socketZone), translateLocal(family, unix.IPPROTO_UDP))
 	}
-	// A container has a copy of resolv.conf, which may name an address of this machine.
-	for _, server := range expected.servers {
-		if slices.Contains(expected.forwardedFamilies, getIPVersion(server.Addr())) && server.Addr().IsGlobalUnicast() {
-			addServerRules(prerouting, server, takeForwarded)
+	r.addReplyRules(zoning, expected.ports)
+	for _, pair := range []chainPair{zoning, translation} {
+		pair.addRule(isLeaseExpired, applyVerdict(expr.VerdictAccept))
+	}
+	if expected.readsDevice {
+		// The default zone, and a translation to the same address, keep a query from the later tables.
+		keepDestination := translateTo(ipVersion4, loadConstant(r.options.getDNSAddress().AsSlice()), dnsPort)
+		for _, chain := range zoning.list() {
+			addServerRules(chain, r.getOwnServer(), repeatAction(chooseZone(defaultZone)))
+		}
+		for _, chain := range translation.list() {
+			addServerRules(chain, r.getOwnServer(), repeatAction(matchZone(defaultZone), keepDestination))
 		}
 	}
-	expected.addPreroutingRules(prerouting, takeForwarded, func(family ipVersion, protocol byte) statement { return jumpTo(paths[family].gates[protocol]) })
-	return sets, append(chains, output, prerouting)
+	r.addQueryRules(zoning, expected, unix.IPPROTO_UDP, repeatAction(chooseZone(socketZone)), paths)
+	r.addQueryRules(translation, expected, unix.IPPROTO_TCP, translateLocal, paths)
+	return append(sets, lease), slices.Concat(chains, renewal, zoning.list(), translation.list())
 }
 
-// buildLease makes chains pass every query unless renewLease has run within leaseDuration.
-func (r *redirectTable) buildLease(owner rank, chains ...*ruleChain) (lease filledSet, renewal *ruleChain) {
-	// A key cannot be a constant. This one has the same value for every packet that the rules concern.
-	loadKey := loadConntrack(expr.CtKeyDIRECTION)
-	lease = filledSet{
-		&nftables.Set{Name: "lease", KeyType: nftables.TypeCTDir, Dynamic: true, HasTimeout: true, Timeout: leaseDuration},
-		[]nftables.SetElement{{Key: []byte{originalDirection}}},
+// addQueryRules ends chains with the rules for the queries of protocol.
+func (r *redirectTable) addQueryRules(chains chainPair, expected redirect, protocol byte, takeLocal actionFunc, paths map[ipVersion]*forwardedQueryPaths) {
+	takeLocal = takeLocal.restrictTo(protocol)
+	takeForwarded := actionFunc(func(family ipVersion, _ byte) statement { return jumpTo(paths[family].choices[protocol]) }).restrictTo(protocol)
+	probeForwarded := actionFunc(func(family ipVersion, _ byte) statement { return jumpTo(paths[family].gates[protocol]) }).restrictTo(protocol)
+	// A container has a copy of resolv.conf, which may name an address of this machine.
+	servers := slices.Clone(expected.servers)
+	if !expected.readsDevice {
+		addServerRules(chains.output, r.getOwnServer(), takeLocal)
+		servers = append(servers, r.getOwnServer())
 	}
-	renewal = newBaseChain("renewal", nftables.ChainTypeFilter, nftables.ChainHookOutput, owner.getPriority(tunnelStage))
-	// The resolver process has the same mark, and never sends to this address.
-	renewal.addRule(owner.matchMark(), matchDestination(r.options.getDNSAddress()), loadKey.addTo(lease, 0))
-	for _, chain := range chains {
-		chain.addRule(loadKey.isNotIn(lease), applyVerdict(expr.VerdictAccept))
+	expected.addOutputRules(chains.output, takeLocal)
+	for _, server := range servers {
+		if paths[getIPVersion(server.Addr())] != nil && server.Addr().IsGlobalUnicast() {
+			addServerRules(chains.prerouting, server, takeForwarded)
+		}
 	}
-	return lease, renewal
+	expected.addPreroutingRules(chains.prerouting, takeForwarded, probeForwarded)
 }
 
-// buildReplyZoneChains puts the replies to redirected queries in the conntrack zone that refusalTable gives those.
-func (r *redirectTable) buildReplyZoneChains(ports redirectPorts) []*ruleChain {
-	output := newBaseChain("track_output", nftables.ChainTypeFilter, nftables.ChainHookOutput, beforeRawPriority)
-	prerouting := newBaseChain("track_prerouting", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, beforeRawPriority)
+// buildLease returns a set with one element, and a match for its absence. The tunnel's element expires unless renewLease has run within leaseDuration.
+func (r *redirectTable) buildLease(owner rank) (lease filledSet, isExpired statement, renewal []*ruleChain) {
+	// A key cannot be a constant. This one has the same value for every packet.
+	loadKey := loadMeta(expr.MetaKeyMARK).transform(encodeNative(0), encodeNative(0))
+	lease = filledSet{&nftables.Set{Name: leaseSetName, KeyType: nftables.TypeMark}, []nftables.SetElement{{Key: encodeNative(0)}}}
+	if r.stage == tunnelStage {
+		lease.Dynamic, lease.HasTimeout, lease.Timeout = true, true, leaseDuration
+		chain := newBaseChain("renewal", nftables.ChainTypeFilter, nftables.ChainHookOutput, owner.getPriority(tunnelStage))
+		// The resolver process has the same mark, and never sends to this address.
+		chain.addRule(owner.matchMark(), matchDestination(r.options.getDNSAddress()), loadKey.addTo(lease, 0))
+		renewal = append(renewal, chain)
+	}
+	return lease, loadKey.isNotIn(lease), renewal
+}
+
+// addReplyRules puts the replies to redirected queries in the zones of those.
+func (r *redirectTable) addReplyRules(zoning chainPair, ports redirectPorts) {
 	matchSourcePort := func(protocol byte, port uint16) statement {
 		return append(matchProtocol(protocol), loadTransportBytes(sourcePortOffset, 2).equals(encodeBigEndian(port)...)...)
 	}
-	for _, protocol := range dnsProtocols {
-		output.addRule(matchSourcePort(protocol, ports.getPort(protocol)), setDefaultZone())
+	for network, protocol := range protocolNumbers {
+		chooseZoneOf := func(port uint16) statement { return chooseZone(r.options.selectZone(network, port)) }
+		port := ports.getPort(byte(protocol))
+		zoning.output.addRule(matchSourcePort(byte(protocol), port), chooseZoneOf(port))
 		for _, server := range []netip.Addr{r.options.getDNSAddress(), r.options.getDNSIPv6Address()} {
-			prerouting.addRule(matchSource(server), matchSourcePort(protocol, forwardedQueryPort), setDefaultZone())
+			zoning.prerouting.addRule(matchSource(server), matchSourcePort(byte(protocol), forwardedQueryPort), chooseZoneOf(forwardedQueryPort))
 		}
+		zoning.prerouting.addRule(matchSource(r.options.getDNSAddress()), matchSourcePort(byte(protocol), dnsPort), chooseZone(defaultZone))
 	}
-	return []*ruleChain{output, prerouting}
+}
+
+// buildResetChains ends the TCP connections to name servers that are older than the table. refusalTable would leave them hanging.
+func buildResetChains(matcher queryMatcher) []*ruleChain {
+	reset := repeatAction(statement{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}}).restrictTo(unix.IPPROTO_TCP)
+	chains := matcher.newUntranslatedChains("reset_%s", resetPriority)
+	matcher.addOutputRules(chains.output, reset)
+	matcher.addPreroutingRules(chains.prerouting, reset, reset)
+	return chains.list()
 }
 
 // buildOriginalDestinationChains lets the machine's firewall filter a local query as its program sent it. The output hook
@@ -329,7 +275,7 @@ func buildOriginalDestinationChains(expected redirect) []*ruleChain {
 			for _, serverPort := range serverPorts {
 				port := expected.ports.getPort(protocol)
 				// nft can load its own listing of a tuple's port only after a match of a port.
-				isRedirected := slices.Concat(matchConnectionMark(redirectedMark), isOriginalDirection, loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol),
+				isRedirected := slices.Concat(matchConnectionMark(redirectedMark), isOriginalDirection, matchFamily(family),
 					loadTuple(expr.CtKeyPROTOSRC, replyDirection).equals(encodeBigEndian(port)...),
 					loadTuple(expr.CtKeyPROTODST, originalDirection).equals(encodeBigEndian(serverPort)...))
 				untranslate.addRule(matchPort(protocol, port), isRedirected, setDestination(loadTuple(family.destinationKey, originalDirection), serverPort))
@@ -343,7 +289,17 @@ func buildOriginalDestinationChains(expected redirect) []*ruleChain {
 	return []*ruleChain{untranslate, retranslate, retranslateLinkLocal}
 }
 
-// Close deletes the table. The flows that it has redirected keep their destination.
+// EndLease leaves new queries to the later tables. The replies to earlier ones pass until Close. Set must not follow it.
+func (r *redirectTable) EndLease() error {
+	if r.current == nil {
+		return nil
+	}
+	r.stopRenewal()
+	r.conn.FlushSet(&nftables.Set{Table: r.table, Name: leaseSetName})
+	return r.conn.Flush()
+}
+
+// Close deletes the table.
 func (r *redirectTable) Close() error {
 	if r.conn == nil {
 		return nil

@@ -23,8 +23,8 @@ const (
 	// refusingLoopbackGroup is the group of the loopback device while the rule exists. It takes the rule's place for
 	// the name servers on this machine, because no rule precedes the routes to those.
 	refusingLoopbackGroup = refusalPriority
-	// beforeRawPriority precedes the chains in which other rulesets choose a conntrack zone.
-	beforeRawPriority = -350
+	// These follow all destination NAT, and precede the chains that change single bits of the mark.
+	resetPriority, untranslatedPriority, reroutePriority = -99, -98, -97
 )
 
 func newRefusalTable(interfaceName string) *nftables.Table {
@@ -42,26 +42,30 @@ func newNameFilterTable(interfaceName string) *nftables.Table {
 type refusalTable struct {
 	queryMatcher
 	multicastNames dnsCoverage
-	// forcesTracking needs a kernel with conntrack zones.
-	forcesTracking bool
 }
 
 func (t refusalTable) String() string {
-	return fmt.Sprint(t.queryMatcher, t.multicastNames, t.forcesTracking)
+	return fmt.Sprint(t.queryMatcher, t.multicastNames)
 }
 
 func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 	setMark := func(mark uint32) statement {
 		return append(loadConstant(encodeNative(mark)), &expr.Meta{Key: expr.MetaKeyMARK, Register: register, SourceRegister: true})
 	}
-	output, prerouting := t.newOutputChain("output_"+version, refusalStage), t.newPreroutingChain("prerouting_"+version, refusalStage)
+	// Another ruleset could give a query notrack, with which it would pass every chain of type nat.
+	zoning := t.newChains("zone_%s_"+version, nftables.ChainTypeFilter, t.rank.getZonePriority(refusalStage))
+	keepZone, refuse := repeatAction(chooseZone(defaultZone)), repeatAction(setMark(refusedMark))
+	t.addOutputRules(zoning.output, keepZone)
+	t.addPreroutingRules(zoning.prerouting, keepZone, keepZone)
+	// The first pair precedes other programs' translations. The second also sees a query that has a conntrack entry.
+	firstPackets := t.newChains("%s_"+version, nftables.ChainTypeNAT, t.rank.getPriority(refusalStage))
+	untranslated := t.newUntranslatedChains("untranslated_%s_"+version, untranslatedPriority)
 	isToLoopback, group := loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), encodeNative(refusingLoopbackGroup)
-	output.addRule(isToLoopback, loadMeta(expr.MetaKeyOIFGROUP).compare(expr.CmpOpNeq, group), applyVerdict(expr.VerdictAccept))
-	t.addOutputRules(output, func(ipVersion, byte) statement { return setMark(uninspectedMark) })
-	refuse := func(ipVersion, byte) statement { return setMark(refusedMark) }
-	t.addPreroutingRules(prerouting, refuse, refuse)
-	// This follows all destination NAT, and precedes the chains that change single bits of the mark.
-	const reroutePriority = -99
+	for _, chains := range []chainPair{firstPackets, untranslated} {
+		chains.output.addRule(isToLoopback, loadMeta(expr.MetaKeyOIFGROUP).compare(expr.CmpOpNeq, group), applyVerdict(expr.VerdictAccept))
+		t.addOutputRules(chains.output, repeatAction(setMark(uninspectedMark)))
+		t.addPreroutingRules(chains.prerouting, refuse, refuse)
+	}
 	reroute := newBaseChain("reroute_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, reroutePriority)
 	isUninspected := loadMeta(expr.MetaKeyMARK).equals(encodeNative(uninspectedMark)...)
 	reroute.addRule(isUninspected, isToLoopback, applyVerdict(expr.VerdictDrop))
@@ -72,25 +76,7 @@ func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 	postrouting.addRule(matchConnectionMark(redirectedMark), isOriginalDirection,
 		loadMeta(expr.MetaKeyOIF).compare(expr.CmpOpNeq, encodeNative(loopbackIndex)),
 		loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...), applyVerdict(expr.VerdictDrop))
-	chains := append(buildMulticastChains(t.multicastNames, version), output, prerouting, reroute, postrouting)
-	if t.forcesTracking {
-		chains = append(chains, t.buildTrackingChains(version)...)
-	}
-	return nil, chains
-}
-
-// buildTrackingChains puts each query in the default conntrack zone before another ruleset can give it notrack,
-// with which it would pass every chain of type nat, or a zone in which findOriginalDestination does not look.
-func (t refusalTable) buildTrackingChains(version string) []*ruleChain {
-	getAction := func(ipVersion, byte) statement { return setDefaultZone() }
-	output := t.newOutputChain("track_output_"+version, refusalStage)
-	prerouting := t.newPreroutingChain("track_prerouting_"+version, refusalStage)
-	t.addOutputRules(output, getAction)
-	t.addPreroutingRules(prerouting, getAction, getAction)
-	for _, chain := range []*ruleChain{output, prerouting} {
-		chain.Type, chain.Priority = nftables.ChainTypeFilter, nftables.ChainPriorityRef(beforeRawPriority)
-	}
-	return []*ruleChain{output, prerouting}
+	return nil, slices.Concat(buildMulticastChains(t.multicastNames, version), zoning.list(), firstPackets.list(), untranslated.list(), []*ruleChain{reroute, postrouting})
 }
 
 func newRefusalRule(family int) *netlink.Rule {

@@ -286,7 +286,6 @@ func (p *resolverProcess) reconcileServer() {
 	if p.isAttached {
 		handle = noDevice
 	}
-	p.server.SetTunnelServing(p.isTunnelServing)
 	if err := p.server.Reconcile(handle); err == nil {
 		p.lastProblem = ""
 	} else if err.Error() != p.lastProblem {

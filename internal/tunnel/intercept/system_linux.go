@@ -247,12 +247,10 @@ func (s *linuxSystem) ReleaseResolver() error {
 }
 
 func (s *linuxSystem) Close() error {
-	err := s.dns.Release()
-	deleteAbandonedFlows()
+	err := errors.Join(s.dns.Release(), s.dns.Close())
 	withdrawDeviceRoutes(s.options, s.linkIndex)
 	s.resolver.Close()
 	s.handle.Close()
-	s.dns.resolved.Close()
 	s.watcher.Close()
 	return err
 }

@@ -23,7 +23,7 @@ func RunResolver(context.Context, ResolverOptions, func()) error { return errUns
 // Remove fails, because only Linux has a tunnel.
 func Remove(string) error { return errUnsupported }
 
-func findOriginalDestination(string, netip.AddrPort, netip.AddrPort) (netip.AddrPort, bool) {
+func findOriginalDestination(string, conntrackZone, netip.AddrPort, netip.AddrPort) (netip.AddrPort, bool) {
 	return netip.AddrPort{}, false
 }
 

@@ -27,8 +27,6 @@ type systemDNS struct {
 	refusal   *managedTable
 	// upstreams is from the last ListNameServers.
 	upstreams upstreams
-	// lacksZones is set once the kernel has refused refusalTable.forcesTracking.
-	lacksZones bool
 	// flushedCoverage is what was covered at the last flush of systemd-resolved's cache.
 	flushedCoverage *dnsCoverage
 }
@@ -48,7 +46,7 @@ func (r *systemDNS) ListNameServers() nameServers {
 	listed := r.listFileServers()
 	servers := nameServers{
 		forwarders: []scope{listed}, tunnels: upstreams.tunnels, others: upstreams.all,
-		linkIndexes: listLinkIndexes(), prepareSocket: r.prepareSocket, deleteFlow: deleteUDPFlow,
+		linkIndexes: listLinkIndexes(), prepareSocket: r.prepareSocket,
 	}
 	// In place of the fallback servers, the list of systemd-resolved has only the tunnel.
 	usesResolved := slices.ContainsFunc(listed, isResolvedStub) || upstreams.isFallback && r.isResolvedFile()
@@ -153,7 +151,7 @@ func (r *systemDNS) Reconcile(settings resolverSettings, linkIndex int) error {
 	redirectError := r.SetRedirects(settings, true)
 	var refusalError error
 	if redirectError == nil {
-		refusalError = r.reconcileRefusal(refusalTable{matcher, selectMulticastNames(settings.coverage), !r.lacksZones})
+		refusalError = r.reconcileRefusal(refusalTable{matcher, selectMulticastNames(settings.coverage)})
 	}
 	err := r.reconcileClients(redirectError)
 	if !reflect.DeepEqual(r.flushedCoverage, &settings.coverage) {
@@ -172,11 +170,6 @@ func (r *systemDNS) reconcileRefusal(expected refusalTable) error {
 		return err
 	}
 	isRebuilt, err := r.refusal.Reconcile(expected.String(), expected.build)
-	if err != nil && expected.forcesTracking {
-		expected.forcesTracking = false
-		isRebuilt, err = r.refusal.Reconcile(expected.String(), expected.build)
-		r.lacksZones = err == nil
-	}
 	if err != nil {
 		return fmt.Errorf("covered names get public answers once the tunnel and its resolver process have ended: nftables: %w", err)
 	}
@@ -221,5 +214,11 @@ func (r *systemDNS) Release() error {
 		fileError = r.file.Restore()
 	}
 	r.resolved.linkIndex = 0
-	return errors.Join(fileError, r.redirects.Close())
+	return errors.Join(fileError, r.redirects.EndLease())
+}
+
+// Close follows Release, and the last reply.
+func (r *systemDNS) Close() error {
+	r.resolved.Close()
+	return r.redirects.Close()
 }
