@@ -21,6 +21,7 @@ func (t *Tunnel) DialOutside(ctx context.Context, hostPort string) (net.Conn, er
 
 // exemptOwnSocket is a net.Dialer.Control. The mark exempts what the socket sends. A strict reverse path filter ignores marks
 // and would drop the replies, so the connection also gets a routing rule while it is open.
+// It waits for no reconcile, which can outlast the connect's timeout.
 func (t *Tunnel) exemptOwnSocket(_, hostPort string, socket syscall.RawConn) error {
 	server, err := netip.ParseAddrPort(hostPort)
 	if err != nil {
@@ -28,8 +29,12 @@ func (t *Tunnel) exemptOwnSocket(_, hostPort string, socket syscall.RawConn) err
 	}
 	own := exemptConnections(server)
 	err = socket.Control(func(descriptor uintptr) { own.sourcePort = prepareOwnSocket(descriptor, own.subnet.Addr().Is4()) })
-	if own.sourcePort != 0 {
-		t.addHold(own, func() bool { return socket.Control(func(uintptr) {}) == nil })
+	if own.sourcePort == 0 {
+		return err
+	}
+	t.exclusions.AddHold(own, func() bool { return socket.Control(func(uintptr) {}) == nil })
+	if t.isRouted(own) {
+		t.exemptConnection(own)
 	}
 	return err
 }

@@ -135,10 +135,12 @@ func (o Options) getDNSIPv6Address() netip.Addr {
 // getRefusingAddress belongs to no name, so it refuses every connection.
 func (o Options) getRefusingAddress() netip.Addr { return o.getDNSAddress().Next() }
 
-// system is the operating system's side of a Tunnel. Its methods are not called concurrently.
+// system is the operating system's side of a Tunnel. Its methods other than ExemptConnection are not called concurrently.
 type system interface {
 	// SetRoutes routes sorted, disjoint prefixes to the device, except exempt, which has no names. They stay blocked once it has gone.
 	SetRoutes(prefixes []netip.Prefix, exempt []exemption) error
+	// ExemptConnection applies one exemption, which has a sourcePort, until the next SetRoutes. That repairs a failure.
+	ExemptConnection(own exemption)
 	// ListExemptions returns those of the last SetRoutes, which an earlier process may have called.
 	ListExemptions() []exemption
 	// HasOtherListeners reports whether the listening TCP ports have changed since the last SetRoutes.
@@ -185,6 +187,8 @@ type Tunnel struct {
 	names   *names.Table
 	// protectSocket lets one of the tunnel's own connections bypass the device.
 	protectSocket netdial.ControlFunc
+	// exemptConnection is system.ExemptConnection.
+	exemptConnection func(own exemption)
 	// orphans holds the connections that an earlier process left open.
 	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
@@ -260,7 +264,7 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		names: openNames(options), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		discoveryRequests: make(chan struct{}, 1), ambiguityWarning: rate.Sometimes{Interval: time.Minute}, orphans: system.ListConnections(),
 	}
-	t.responder.options, t.source, t.protectSocket = options, t, t.exemptOwnSocket
+	t.responder.options, t.source, t.protectSocket, t.exemptConnection = options, t, t.exemptOwnSocket, system.ExemptConnection
 	saved, err := loadServices(options)
 	if err == nil {
 		t.adoptViews(saved.knownViews)

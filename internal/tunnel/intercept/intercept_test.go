@@ -52,6 +52,7 @@ func (s *fakeSystem) ListExemptions() []exemption { return s.exempt }
 func (*fakeSystem) HasOtherListeners() bool       { return false }
 
 func (*fakeSystem) ReleaseResolver() error                     { return nil }
+func (*fakeSystem) ExemptConnection(exemption)                 {}
 func (*fakeSystem) TakeAdvertisedNAT64Prefixes() nat64Prefixes { return nil }
 
 func (*fakeSystem) ListLocalSubnets() ([]netip.Prefix, error) { return nil, nil }

@@ -44,11 +44,17 @@ func exemptConnections(server netip.AddrPort) exemption {
 // addHold waits for t.mutex only if the destination is covered. New routes cause another reconcile, which finds a concurrent hold.
 func (t *Tunnel) addHold(added exemption, isNeeded func() bool) {
 	t.exclusions.AddHold(added, isNeeded)
-	if routes := t.allRoutes.Load(); routes != nil && containsAddress(*routes, added.subnet.Addr()) {
+	if t.isRouted(added) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.reconcileRoutes()
 	}
+}
+
+// isRouted reports whether any tunnel of the machine covers the address of entry.
+func (t *Tunnel) isRouted(entry exemption) bool {
+	routes := t.allRoutes.Load()
+	return routes != nil && containsAddress(*routes, entry.subnet.Addr())
 }
 
 func (t *Tunnel) listRoutes() []netip.Prefix {

@@ -106,6 +106,7 @@ func (*parentSystem) SetResolver(resolverSettings) error { return nil }
 func (*parentSystem) ReleaseResolver() error             { return nil }
 
 // A parent offers no firewall, and no view of the kernel's state.
+func (*parentSystem) ExemptConnection(exemption)                 {}
 func (*parentSystem) ListExemptions() []exemption                { return nil }
 func (*parentSystem) HasOtherListeners() bool                    { return false }
 func (*parentSystem) GuardLANs([]netip.Prefix) error             { return nil }

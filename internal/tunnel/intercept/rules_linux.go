@@ -134,21 +134,25 @@ func listSharedRules(family int) []routingRule {
 	return rules
 }
 
+func newExemptionRule(owner uint32, entry exemption) routingRule {
+	rule := routingRule{
+		priority: exemptionPriority, mark: owner, protocol: protocolNumbers[entry.network], isLocal: entry.sourcePort != 0,
+		sourcePorts:      netlink.RulePortRange{Start: entry.sourcePort, End: entry.sourcePort},
+		destinationPorts: netlink.RulePortRange{Start: entry.port, End: entry.port},
+	}
+	// The kernel lists no prefix of length 0.
+	if entry.subnet.Bits() > 0 {
+		rule.destination = entry.subnet
+	}
+	return rule
+}
+
 // listOwnRules returns one tunnel's rules in the address family of deviceAddress.
 func listOwnRules(owner uint32, deviceAddress netip.Addr, exempt []exemption, serverPorts []address.PortRange) []routingRule {
 	rules := []routingRule{{priority: outboundPriority, mark: owner, source: toHostPrefix(deviceAddress)}}
 	for _, entry := range exempt {
-		rule := routingRule{
-			priority: exemptionPriority, mark: owner, protocol: protocolNumbers[entry.network], isLocal: entry.sourcePort != 0,
-			sourcePorts:      netlink.RulePortRange{Start: entry.sourcePort, End: entry.sourcePort},
-			destinationPorts: netlink.RulePortRange{Start: entry.port, End: entry.port},
-		}
-		// The kernel lists no prefix of length 0.
-		if entry.subnet.Bits() > 0 {
-			rule.destination = entry.subnet
-		}
 		if entry.subnet.Addr().Is4() == deviceAddress.Is4() {
-			rules = append(rules, rule)
+			rules = append(rules, newExemptionRule(owner, entry))
 		}
 	}
 	for _, ports := range serverPorts {
@@ -204,6 +208,10 @@ func reconcileFamily(family int, owner uint32, expected []routingRule) error {
 		}
 	}
 	return nil
+}
+
+func (s *linuxSystem) ExemptConnection(own exemption) {
+	_ = netlink.RuleAdd(newExemptionRule(getOwnerMark(s.options.Interface), own).encode(nl.GetIPFamily(own.subnet.Addr().AsSlice())))
 }
 
 // ListExemptions omits those of the tunnel's own connections.
