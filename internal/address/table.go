@@ -112,6 +112,9 @@ func (t *Table) HasHost(host Host) bool {
 	return isFound
 }
 
+// ListsName reports whether a service lists a folded name in full.
+func (t *Table) ListsName(name string) bool { return len(t.byPattern[pattern{name: name}]) > 0 }
+
 // listCandidates yields the services of each pattern that matches host, most specific first.
 func (t *Table) listCandidates(host Host) iter.Seq[[]*Service] {
 	return func(yield func([]*Service) bool) {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -141,6 +142,13 @@ func TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults(t *testing.T
 	for _, server := range append(s.startUnlistedServers(), s.startSlowServer()...) {
 		checker.startSocketClients(server)
 	}
+	// The name server has an address for every name in the search domain.
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte(laptopResolvConf+"search office.example\noptions timeout:1\n"), 0))
+	checker.startClient("the C library", []string{"wms.corp.example", "lan.holdfast.internal"}, func(name string) string {
+		output, _ := s.laptop.run("getent ahostsv4 " + name)
+		ip, _, _ := strings.Cut(output, " ")
+		return ip
+	})
 	var tunnel *launcher.Process
 	startTunnel := func() {
 		tunnel = s.startTunnel(fmt.Sprint("tunnel-", checker.phase.Load()))

@@ -496,13 +496,14 @@ func TestSearchDomainDoesNotUncoverName(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, s.laptop.checkOutput("getent ahostsv4 "+name, expected))
 	}
-	// No resolver appends a search domain to wms.corp.example before it has asked for that name.
-	uncovered := []string{"www.office.example.", "a.intranet.office.example.", "intranet.other.example.", "wms.corp.example.office.example."}
+	// A resolver appends a search domain to wms.corp.example after an answer without an address.
+	waitForAnswer(t, server, "wms.corp.example.office.example.", "198.1")
+	uncovered := []string{"www.office.example.", "a.intranet.office.example.", "intranet.other.example."}
 	for _, name := range uncovered {
 		waitForAnswer(t, server, name, "192.0.2.80")
 	}
 	tunnel.Stop()
-	for _, name := range uncovered[:3] {
+	for _, name := range uncovered {
 		waitForAnswer(t, server, name, "192.0.2.80")
 	}
 	// The name server has an address for every name, and a resolver tries the search domain after any failure.

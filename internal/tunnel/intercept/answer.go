@@ -34,18 +34,21 @@ var nameUnescaper = strings.NewReplacer(`\@`, "@", `\'`, "'")
 func (r *responder) isCoveredName(name string) bool { return len(r.listCoveredNames(name)) > 0 }
 
 // listCoveredNames returns the covered names for which a resolver may ask with a folded name, the longest first.
+//
+// A resolver tries its search domains after any answer without an address, whatever its ndots, and one of them may have a wildcard record.
+// That answer may have come from the other process, or none may have come. So the result does not depend on this one's state.
 func (r *responder) listCoveredNames(queried string) []string {
 	if r.source.findExcludedName(queried) != "" {
 		return nil
 	}
-	// After the failure that a stopped tunnel gives a name, a resolver tries the search domains, which may have a wildcard record.
-	list := *r.searchList.Load()
-	if r.isStopped {
+	names, list := []string{trimToZone(queried)}, *r.searchList.Load()
+	if !r.source.isListedName(queried) {
 		list.ndots = unlimitedDots
 	}
-	return slices.DeleteFunc(append([]string{queried}, list.listShortNames(queried)...), func(name string) bool {
-		return !r.source.isListedName(name) || r.source.findExcludedName(name) != ""
-	})
+	if names[0] == queried {
+		names = append(names, list.listShortNames(queried)...)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !r.source.isListedName(name) || r.source.findExcludedName(name) != "" })
 }
 
 // listAddressRecords returns the records of a covered name for one of addressTypes. The error means SERVFAIL.
@@ -75,7 +78,7 @@ func (r *responder) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 	}
 	question := query.Question[0]
 	name := foldName(question.Name)
-	isInZone := isInDomain(name, address.Zone)
+	isInZone := isInDomain(trimToZone(name), address.Zone)
 	reply := new(dns.Msg).SetReply(query)
 	reply.Authoritative = true
 	reply.RecursionAvailable = true

@@ -3,10 +3,20 @@ package intercept
 import (
 	"slices"
 	"strings"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
 )
 
 // unlimitedDots is the ndots with which the search domains apply to every name.
 const unlimitedDots = 256
+
+// trimToZone removes what follows address.Zone in name. That is a search domain, which may be that of another machine.
+func trimToZone(name string) string {
+	if relative, _, isFound := strings.Cut(name, "."+address.Zone+"."); isFound {
+		return relative + "." + address.Zone
+	}
+	return name
+}
 
 // searchList describes how the system's resolver completes a name.
 type searchList struct {

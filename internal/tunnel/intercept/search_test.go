@@ -42,3 +42,58 @@ func TestNameWithTwoMeaningsReachesNeitherService(t *testing.T) {
 		})
 	}
 }
+
+// lookUpWithSearchDomain returns nil for a query that a name server would get. The search domain is site.example.
+func lookUpWithSearchDomain(source *responder, name string, recordType uint16) *dns.Msg {
+	return source.answerLocally(netip.Addr{}, new(dns.Msg).SetQuestion(dns.Fqdn(name), recordType))
+}
+
+func TestCoveredNameWithSearchDomainReachesNoNameServer(t *testing.T) {
+	options := Options{Range: DefaultRange, Logger: discardLogger}
+	running, starting := newTunnel(options, nil, &fakeSystem{}), newTunnel(options, nil, &fakeSystem{})
+	running.SetView(View{Services: []Service{{Name: "app", Addresses: []string{"wms.corp.example", "*.site12.example"}}}, IsSigned: true})
+	saved := &savedCoverage{searchList: &running.searchList}
+	saved.current.Store(new(running.describeCoverage()))
+	stopped := &responder{options: options, source: saved, isStopped: true}
+	stopped.searchList.Store(running.searchList.Load())
+	zoneNames := []string{"app.holdfast.internal.site.example", "denied.holdfast.internal.site.example", "app.holdfast.internal.other.example"}
+	allNames := append(zoneNames, "wms.corp.example.site.example", "label.site12.example.site.example")
+	for state, testCase := range map[string]struct {
+		source *responder
+		names  []string
+	}{"running": {&running.responder, allNames}, "stopped": {stopped, allNames}, "without services": {&starting.responder, zoneNames}} {
+		for _, name := range testCase.names {
+			for _, recordType := range addressTypes {
+				if lookUpWithSearchDomain(testCase.source, name, recordType) == nil {
+					t.Errorf("%s: the query for name=%s type=%s is forwarded", state, name, dns.Type(recordType))
+				}
+			}
+		}
+		if reply := lookUpWithSearchDomain(testCase.source, "www.corp.example.site.example", dns.TypeA); reply != nil {
+			t.Errorf("%s: an uncovered name has reply = %s, expected none", state, reply)
+		}
+	}
+}
+
+// dottedSystem has the ndots of a Kubernetes pod.
+type dottedSystem struct{ fakeSystem }
+
+func (*dottedSystem) ReadSearchList() searchList {
+	return searchList{domains: []string{"site.example"}, ndots: 5}
+}
+
+func TestWildcardOfSearchDomainKeepsFullNamesDestination(t *testing.T) {
+	tunnel := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &dottedSystem{})
+	tunnel.SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example", "*.hall", "db.hall.site.example"}}, {Name: "app"}}, IsSigned: true})
+	for queried, expected := range map[string]string{
+		"wms.site.example":                   "wms.site.example",
+		"wms.site.example.site.example":      "wms.site.example",
+		"db.hall.site.example":               "db.hall.site.example",
+		"app.holdfast.internal.site.example": "app.holdfast.internal",
+	} {
+		addresses := listAddresses(lookUpWithSearchDomain(&tunnel.responder, queried, dns.TypeA).Answer)
+		if len(addresses) != 1 || tunnel.findAssignedName(addresses[0]) != expected {
+			t.Errorf("name=%s has addresses=%s, expected that of %s", queried, addresses, expected)
+		}
+	}
+}

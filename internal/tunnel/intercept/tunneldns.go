@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 )
@@ -98,7 +99,7 @@ func (t *Tunnel) findAssignedName(ip netip.Addr) string { return t.names.FindNam
 // assignAddress gives a query that could mean different services an address that refuses every connection.
 // A failure would make the resolver try its next search domain, which may have a public address for the name.
 func (t *Tunnel) assignAddress(client netip.Addr, names []string) (netip.Addr, error) {
-	table := t.table.Load()
+	table, selected := t.table.Load(), names[0]
 	for _, other := range names[1:] {
 		if table == nil {
 			return netip.Addr{}, errNoAddress
@@ -112,6 +113,10 @@ func (t *Tunnel) assignAddress(client netip.Addr, names []string) (netip.Addr, e
 			})
 			return t.options.getRefusingAddress(), nil
 		}
+		// A wildcard matches a full name with a search domain too, and the site has no such server.
+		if strings.Contains(other, ".") && !table.ListsName(names[0]) {
+			selected = other
+		}
 	}
-	return t.names.AssignAddress(client, names[0])
+	return t.names.AssignAddress(client, selected)
 }
