@@ -1,12 +1,14 @@
 package names
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
@@ -77,31 +79,47 @@ func (t *Table) loadFiles() (hasJoined bool) {
 		return false
 	}
 	var groups []string
+	var entries []entry
 	for _, path := range []string{t.options.Path, t.options.Path + copySuffix} {
 		t.files = append(t.files, &tableFile{path: path})
-		entries, joined, err := readFile(path)
+		fileEntries, joined, err := readFile(path)
 		if err == nil {
-			groups = append(groups, joined)
+			groups, entries = append(groups, joined), append(entries, fileEntries...)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			t.options.Logger.Warn("ignoring a file with the addresses of names", "path", path, "error", err)
-		}
-		for _, saved := range entries {
-			t.merge(saved)
 		}
 	}
 	if len(groups) == 0 && t.options.HasRunBefore {
 		t.options.Logger.Warn("both files with the addresses of names are missing: restart the programs that keep such an address",
 			"path", t.options.Path)
 	}
-	if t.options.Group.IsEmpty() && strings.Join(groups, "") != "" {
-		t.options.Logger.Warn("the last run had --gateways: without it, this one allocates from the other gateways' blocks too")
+	// Nothing tells a forgotten flag from the retirement of the other gateways, and the former block is right for both.
+	if former := parseMembership(cmp.Or(groups...), t.options.Range); t.options.Group.IsEmpty() && !former.IsEmpty() {
+		t.options.Logger.Warn("an earlier run had --gateways, so this one allocates only from that part of the range, and copies no names", "gateways", former.listIdentities())
+		t.blockGroup, t.block = former, former.selectBlock(t.options.Range)
+	}
+	for _, saved := range entries {
+		t.merge(saved)
 	}
 	return slices.Equal(slices.Compact(groups), []string{t.describeMembership()})
 }
 
+// parseMembership inverts describeMembership, without the gateways' addresses. It returns the zero value for another range.
+func parseMembership(text string, addressRange netip.Prefix) (group Group) {
+	rest, hasRange := strings.CutPrefix(text, fmt.Sprintf("range=%s gateways=[", addressRange))
+	for quoted, err := strconv.QuotedPrefix(rest); err == nil; quoted, err = strconv.QuotedPrefix(rest) {
+		identity, _ := strconv.Unquote(quoted)
+		group.Gateways, rest = append(group.Gateways, Gateway{Identity: identity}), strings.TrimPrefix(rest[len(quoted):], " ")
+	}
+	if group.Self = strings.TrimPrefix(rest, "] self="); !hasRange || len(group.Gateways) > maxGateways || !slices.ContainsFunc(group.Gateways, group.isSelf) {
+		return Group{}
+	}
+	return group
+}
+
 // describeMembership names the gateway too, so that a copy of another gateway's file does not count as joined.
 func (t *Table) describeMembership() string {
-	return t.options.Group.describeLayout(t.options.Range) + " self=" + t.options.Group.Self
+	return t.blockGroup.describeLayout(t.options.Range) + " self=" + t.blockGroup.Self
 }
 
 // Save writes the new entries to both files. After a failure, which it logs, the next call writes that file again.
@@ -110,7 +128,7 @@ func (t *Table) Save() {
 	defer t.fileMutex.Unlock()
 	t.mutex.Lock()
 	entries, header := t.entries, fileHeader
-	if t.membership.hasJoined && !t.options.Group.IsEmpty() {
+	if t.membership.hasJoined && !t.blockGroup.IsEmpty() {
 		header += joinedKeyword + " " + t.describeMembership() + "\n"
 	}
 	t.mutex.Unlock()

@@ -104,13 +104,16 @@ func (g Group) describeLayout(addressRange netip.Prefix) string {
 // the group had its present layout, or because this one has lost its files. So a table first joins the group, which
 // means that it copies the table of every other gateway once, while that has the same layout.
 //
-// At each later start it only tries to, in case its files were restored from a backup.
+// At each later start it only tries to, in case its files were restored from a backup. If a gateway then has another
+// layout, the others may have divided the range anew meanwhile, so the table waits for that one.
 type membership struct {
 	hasJoined bool
 	// isFounder is set at the first listed gateway in its first run. It joins without the gateways that are absent.
 	isFounder bool
 	// untried holds the identities whose first attempt of this run has not ended, and uncopied those that the join awaits.
 	untried, uncopied map[string]bool
+	// disagreeing holds those whose first attempt had outcomeRejected, until they are copied.
+	disagreeing map[string]bool
 }
 
 // outcome is the result of an attempt to copy a gateway's table.
@@ -120,6 +123,8 @@ const (
 	outcomeCopied outcome = iota
 	// outcomeAbsent means that nothing accepted the connection.
 	outcomeAbsent
+	// outcomeRejected means that the gateway has another layout, or does not list this one.
+	outcomeRejected
 	outcomeFailed
 )
 
@@ -131,12 +136,17 @@ func newMembership(group Group, hasJoined, isFirstRun bool) membership {
 	for _, peer := range group.listPeers() {
 		peers[peer.Identity] = true
 	}
-	return membership{hasJoined, isFirstRun && group.isSelf(group.Gateways[0]), peers, maps.Clone(peers)}
+	return membership{hasJoined, isFirstRun && group.isSelf(group.Gateways[0]), peers, maps.Clone(peers), map[string]bool{}}
 }
 
 func (m *membership) recordOutcome(identity string, result outcome) {
 	if result == outcomeCopied || result == outcomeAbsent && m.isFounder && m.untried[identity] {
 		delete(m.uncopied, identity)
+	}
+	if result == outcomeRejected && m.untried[identity] {
+		m.disagreeing[identity] = true
+	} else if result == outcomeCopied {
+		delete(m.disagreeing, identity)
 	}
 	delete(m.untried, identity)
 	m.hasJoined = m.hasJoined || len(m.uncopied) == 0
@@ -149,6 +159,8 @@ func (m *membership) checkJoined() error {
 	case !m.hasJoined:
 		return fmt.Errorf("this gateway has never copied the names of gateways=%q: start them with the same --gateways and --range, "+
 			"or remove them from --gateways", slices.Sorted(maps.Keys(m.uncopied)))
+	case len(m.disagreeing) > 0:
+		return fmt.Errorf("gateways=%q have rejected this gateway: give all the same --gateways and --range", slices.Sorted(maps.Keys(m.disagreeing)))
 	case !m.hasTriedAll():
 		return fmt.Errorf("this gateway is still copying the names of gateways=%q", slices.Sorted(maps.Keys(m.untried)))
 	}

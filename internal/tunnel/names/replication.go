@@ -2,7 +2,6 @@ package names
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -189,32 +189,48 @@ func (t *Table) copyFromPeer(ctx context.Context, transport Transport, peer Gate
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	secured := tls.Client(conn, credentials.ClientTLS(protocolName, pki.RoleIdentity))
 	if err := authenticate(secured, credentials, []string{peer.Identity}); err != nil {
-		return outcomeFailed, err
+		return classifyFailure(err), err
 	}
 	defer t.peerMonitor.Watch(secured.ConnectionState(), func() { conn.Close() })()
-	return outcomeFailed, t.readEntries(secured, onComplete)
+	reader := lineReader{secured, bufio.NewReader(secured)}
+	layout, err := reader.readLine()
+	if classifyFailure(err) == outcomeRejected {
+		return outcomeRejected, errors.New("it has closed the connection: check that its --gateways lists this gateway")
+	} else if err != nil {
+		return outcomeFailed, err
+	}
+	if expected := t.options.Group.describeLayout(t.options.Range); layout != expected {
+		return outcomeRejected, fmt.Errorf("it has %s, expected %s", layout, expected)
+	}
+	return outcomeFailed, t.readEntries(reader, onComplete)
 }
 
-func (t *Table) readEntries(conn net.Conn, onComplete func()) error {
-	reader := bufio.NewReader(conn)
-	// A line without its end would hold a truncated name, so it counts as an error.
-	readLine := func() (string, error) {
-		_ = conn.SetDeadline(time.Now().Add(idleTimeout))
-		line, err := reader.ReadSlice('\n')
-		if err != nil {
-			return "", err
-		}
-		return string(line[:len(line)-1]), nil
+// classifyFailure takes an error before the layout has arrived. A gateway closes the connection of one that it does not list.
+func classifyFailure(err error) outcome {
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		return outcomeRejected
 	}
-	layout, err := readLine()
-	if errors.Is(err, io.EOF) {
-		return errors.New("it has closed the connection: check that its --gateways lists this gateway")
+	return outcomeFailed
+}
+
+type lineReader struct {
+	conn   net.Conn
+	buffer *bufio.Reader
+}
+
+// readLine fails for a line without its end, which would hold a truncated name.
+func (r lineReader) readLine() (string, error) {
+	_ = r.conn.SetDeadline(time.Now().Add(idleTimeout))
+	line, err := r.buffer.ReadSlice('\n')
+	if err != nil {
+		return "", err
 	}
-	if expected := t.options.Group.describeLayout(t.options.Range); err != nil || layout != expected {
-		return cmp.Or(err, fmt.Errorf("it has %s, expected %s", layout, expected))
-	}
+	return string(line[:len(line)-1]), nil
+}
+
+func (t *Table) readEntries(reader lineReader, onComplete func()) error {
 	for {
-		line, err := readLine()
+		line, err := reader.readLine()
 		if err != nil {
 			return err
 		}

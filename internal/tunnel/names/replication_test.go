@@ -311,3 +311,54 @@ func TestGatewayClosesConnectionUnderDroppedRoot(t *testing.T) {
 		t.Fatal("the connection has outlasted its root")
 	}
 }
+
+// requireDisjointAddresses lets both tables allocate until they refuse.
+func requireDisjointAddresses(t *testing.T, first, second *Table) {
+	t.Helper()
+	assigned := assignNames(first, firstClient, "first", 1000)
+	for ip, name := range assignNames(second, firstClient, "second", 1000) {
+		if earlier, isTaken := assigned[ip]; isTaken {
+			t.Fatalf("address=%s means name=%q and name=%q", ip, earlier, name)
+		}
+	}
+}
+
+func TestGatewayThatLosesItsFlagKeepsItsBlock(t *testing.T) {
+	lan := newTestLAN(t)
+	first, second := lan.start('a', "ab"), lan.start('b', "ab")
+	lan.waitForJoin(second)
+	second.stop()
+	options := Options{Range: smallRange, Path: lan.getPath('b'), Logger: discardLogger}
+	// The block must outlast a run without the flag.
+	assign(Open(options), "lone.example")
+	requireDisjointAddresses(t, first.Table, Open(options))
+}
+
+func TestRetiredGatewayWithItsOldListAllocatesNothing(t *testing.T) {
+	lan := newTestLAN(t)
+	gateways := []testGateway{lan.start('a', "abc"), lan.start('b', "abc"), lan.start('c', "abc")}
+	lan.waitForJoin(gateways[2])
+	for _, gateway := range gateways {
+		gateway.stop()
+	}
+	gateways = []testGateway{lan.start('a', "ab"), lan.start('b', "ab")}
+	retired := lan.start('c', "abc")
+	lan.requireNoAllocation(retired, "have rejected this gateway")
+	for _, gateway := range gateways {
+		gateway.stop()
+	}
+	lan.start('a', "abc")
+	lan.start('b', "abc")
+	lan.waitForJoin(retired)
+}
+
+func TestKnownIssueGatewaysThatNeverHadFlagGiveOneAddressToTwoNames(t *testing.T) {
+	options := Options{Range: smallRange, Logger: discardLogger}
+	assigned := assignNames(Open(options), firstClient, "first", 1000)
+	for ip := range assignNames(Open(options), firstClient, "second", 1000) {
+		if assigned[ip] != "" {
+			t.Skip("expected failure: two gateways that have never had --gateways allocate from the same addresses")
+		}
+	}
+	t.Fatal("the known issue no longer shows")
+}

@@ -57,8 +57,9 @@ func (e entry) isRefused() bool { return strings.HasPrefix(e.name, refusedPrefix
 // Table is safe for concurrent use.
 type Table struct {
 	options Options
-	// block holds the addresses that this table allocates.
-	block block
+	// block holds the addresses that this table allocates. It is its part of blockGroup, which is options.Group, or without one the last that it has joined.
+	block      block
+	blockGroup Group
 	// started is closed once each other gateway has been tried.
 	started        chan struct{}
 	refusalWarning rate.Sometimes
@@ -89,7 +90,7 @@ type Table struct {
 // Open reads the saved entries. It needs only one of the two files.
 func Open(options Options) *Table {
 	t := &Table{
-		options: options, block: options.Group.selectBlock(options.Range),
+		options: options, block: options.Group.selectBlock(options.Range), blockGroup: options.Group,
 		started: make(chan struct{}), saved: make(chan struct{}), refusalWarning: rate.Sometimes{Interval: time.Minute},
 		byAddress: map[netip.Addr]string{}, byName: map[string]int{}, countByClient: map[netip.Addr]int{},
 	}
