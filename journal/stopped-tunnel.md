@@ -1,5 +1,7 @@
 # The resolver process keeps a stopped tunnel's filters
 
+The resolver's input is now [its saved state](bugs/coverage-rebuilt-from-routes.md), and not the kernel's routes alone.
+
 **Problem.** After `nft flush ruleset`, a socket that was bound to an interface sent in clear until the tunnel started. A stopped tunnel also covered no new NAT64 prefix, and knew no new listener.
 Each was treated as a limit of what the kernel can do alone. But since [the resolver process](tunnel-resolver.md), the kernel is not alone.
 

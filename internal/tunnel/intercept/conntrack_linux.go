@@ -1,9 +1,11 @@
 package intercept
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
@@ -16,6 +18,10 @@ func (s *linuxSystem) ListConnections() (connections []tunnel.FlowKey) {
 		flows, _ := netlink.ConntrackTableList(netlink.ConntrackTable, family)
 		for _, flow := range flows {
 			reply := flow.Reverse
+			// The entry of a half-closed connection expires, and the tunnel's keepalive creates it again.
+			if flow.Mark&reversedMark != 0 {
+				reply = flow.Forward
+			}
 			server, _ := netip.AddrFromSlice(reply.SrcIP)
 			client, _ := netip.AddrFromSlice(reply.DstIP)
 			if reply.Protocol == unix.IPPROTO_TCP && containsAddress(prefixes, server) {
@@ -24,4 +30,13 @@ func (s *linuxSystem) ListConnections() (connections []tunnel.FlowKey) {
 		}
 	}
 	return connections
+}
+
+// FindClient asks conntrack only if the machine forwards packets, and the source is its own.
+func (s *linuxSystem) FindClient(connection tunnel.FlowKey) netip.AddrPort {
+	if !s.isForwarding.Load() || !tunnel.IsLocalAddress(connection.Source.Addr()) {
+		return connection.Source
+	}
+	original, _ := flowTuple{defaultZone, unix.IPPROTO_TCP, nl.CTA_TUPLE_REPLY, connection.Destination, connection.Source}.findOpposite()
+	return cmp.Or(original.Source, connection.Source)
 }

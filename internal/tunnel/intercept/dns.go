@@ -77,8 +77,7 @@ func (g socketGroup) Close() {
 	}
 }
 
-// ServeDevice serves DNS inside the device until stack is closed, and at options.DNSListen until the result is.
-// It must precede stack.ReadPackets.
+// ServeDevice serves DNS inside the device until stack and the result are closed. It must precede stack.ReadPackets.
 func (s *dnsService) ServeDevice(stack *packetStack) (sockets socketGroup, err error) {
 	own, ownIPv6 := s.options.getDNSAddress(), s.options.getDNSIPv6Address()
 	finders := map[netip.AddrPort]findServerFunc{netip.AddrPortFrom(own, dnsPort): findNoServer}
@@ -101,16 +100,22 @@ func (s *dnsService) ServeDevice(stack *packetStack) (sockets socketGroup, err e
 			go s.answerStreams(listener, findServer)
 		}
 	}
-	if err == nil && s.options.DNSListen.IsValid() {
-		socket, listener, listenError := s.serveSockets(s.options.DNSListen.String(), findNoServer)
-		if err = listenError; err == nil {
-			sockets = append(sockets, socket.conn, listener)
-		}
-	}
 	if err != nil {
 		return sockets, fmt.Errorf("serve DNS: %w", err)
 	}
 	return sockets, nil
+}
+
+// ServeListenAddress opens the sockets at options.DNSListen, if that is valid.
+func (s *dnsService) ServeListenAddress() (socketGroup, error) {
+	if !s.options.DNSListen.IsValid() {
+		return nil, nil
+	}
+	socket, listener, err := s.serveSockets(s.options.DNSListen.String(), findNoServer)
+	if err != nil {
+		return nil, fmt.Errorf("serve DNS: %w", err)
+	}
+	return socketGroup{socket.conn, listener}, nil
 }
 
 // ServeRedirects opens the sockets for this machine's redirected queries, unless there are none.
@@ -149,10 +154,18 @@ func (s *dnsService) serveSockets(hostPort string, findServer findServerFunc) (*
 // findRedirectedServer is the findServerFunc of redirected queries.
 func (s *dnsService) findRedirectedServer(network string, client, local netip.AddrPort) (nameServer, bool) {
 	original, isRedirected := findOriginalDestination(network, s.options.selectZone(network, local.Port()), client, local)
-	if !isRedirected || original.Addr() == s.options.getDNSAddress() {
-		return nameServer{}, isRedirected
+	if !isRedirected {
+		return nameServer{}, false
 	}
-	return s.nameServers.Load().selectLink(original, client.Addr()), true
+	return s.selectServer(original, client.Addr(), 0), true
+}
+
+// selectServer is nameServers.selectLink, and returns an invalid server for the tunnel's own address.
+func (s *dnsService) selectServer(original netip.AddrPort, client netip.Addr, outputLink int) nameServer {
+	if original.Addr() == s.options.getDNSAddress() {
+		return nameServer{}
+	}
+	return s.nameServers.Load().selectLink(original, client, outputLink)
 }
 
 func (s *dnsService) answerDatagram(key tunnel.FlowKey, payload []byte, findServer findServerFunc, sendReply func([]byte)) {

@@ -61,6 +61,22 @@ func parseExemption(text string) (exemption, error) {
 	return parsed, err
 }
 
+// formatExemptions inverts parseExemptions for the entries that have a subnet. It omits the tunnel's own connections.
+func formatExemptions(exempt []exemption) (texts []string) {
+	for _, entry := range exempt {
+		switch {
+		case entry.sourcePort != 0:
+		case entry.network == "":
+			texts = append(texts, entry.subnet.String())
+		case entry.network == address.UDP:
+			texts = append(texts, "udp://"+net.JoinHostPort(entry.subnet.String(), fmt.Sprint(entry.port)))
+		default:
+			texts = append(texts, net.JoinHostPort(entry.subnet.String(), fmt.Sprint(entry.port)))
+		}
+	}
+	return texts
+}
+
 // parseExemptions skips the invalid entries.
 func parseExemptions(texts []string) (parsed []exemption) {
 	for _, text := range texts {

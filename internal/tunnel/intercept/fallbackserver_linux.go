@@ -24,9 +24,13 @@ type fallbackServer struct {
 	ports    redirectPorts
 	// releaseDevice is nil unless the server reads the device.
 	releaseDevice func()
-	// discoveryRequests starts discoverStoppedPrefixes. network is as in nat64State.
+	// discoveryRequests starts discoverStoppedPrefixes.
 	discoveryRequests chan struct{}
-	network           string
+	// routing is resolverState.Routing. nat64 starts from it.
+	routing *savedRouting
+	nat64   nat64State
+	// listenSockets serves Options.DNSListen, and is nil while the tunnel does.
+	listenSockets socketGroup
 }
 
 func newFallbackServer(options Options, owner rank, watcher *watcher) *fallbackServer {
@@ -37,8 +41,24 @@ func newFallbackServer(options Options, owner rank, watcher *watcher) *fallbackS
 	return s
 }
 
-// SetCoverage must precede the first Reconcile.
-func (s *fallbackServer) SetCoverage(coverage dnsCoverage) { s.coverage.current.Store(&coverage) }
+// SetState must precede the first Reconcile.
+func (s *fallbackServer) SetState(state *resolverState) {
+	s.coverage.current.Store(&state.Coverage)
+	// The tunnel has seen these too, and at a takeover they would count as the newest.
+	s.system.TakeAdvertisedNAT64Prefixes()
+	if s.routing, s.nat64 = state.Routing, (nat64State{}); s.routing != nil {
+		s.nat64.AddPrefixes(s.routing.NAT64Prefixes)
+	}
+}
+
+// ReleaseListenAddress lets the tunnel bind Options.DNSListen.
+func (s *fallbackServer) ReleaseListenAddress() {
+	if s.listenSockets != nil {
+		s.service.Drain()
+		s.listenSockets.Close()
+		s.listenSockets = nil
+	}
+}
 
 // Reconcile serves the redirected queries that the tunnel does not take, and the device unless handle is noDevice.
 func (s *fallbackServer) Reconcile(handle deviceHandle) (err error) {
@@ -46,8 +66,12 @@ func (s *fallbackServer) Reconcile(handle deviceHandle) (err error) {
 	if s.service.nameServers.Load() == nil {
 		s.readSettings()
 	}
+	// That address may be taken, which need not stop the rest.
+	if handle != noDevice && s.listenSockets == nil {
+		s.listenSockets, err = s.service.ServeListenAddress()
+	}
 	if handle != noDevice && s.releaseDevice == nil {
-		err = s.takeDevice(handle)
+		err = errors.Join(err, s.takeDevice(handle))
 	}
 	s.readSettings()
 	err = errors.Join(err, s.openSockets())
@@ -90,7 +114,6 @@ func (s *fallbackServer) takeDevice(handle deviceHandle) error {
 		cancel()
 		return errors.Join(err, device.Close())
 	}
-	// The address of --dns-listen may be taken, which need not stop the rest.
 	sockets, err := s.service.ServeDevice(stack)
 	var tasks sync.WaitGroup
 	s.releaseDevice = func() {
@@ -134,7 +157,7 @@ func (s *fallbackServer) Close() {
 	_ = s.dns.Release()
 	s.ReleaseDevice()
 	s.service.Drain()
-	s.sockets.Close()
+	append(s.sockets, s.listenSockets...).Close()
 	s.service.Close()
 	_ = s.dns.Close()
 }

@@ -80,6 +80,16 @@ type nameServers struct {
 	prepareSocket func(server nameServer, descriptor uintptr)
 	// protectSocket, if set, takes its place, and can fail the query.
 	protectSocket netdial.ControlFunc
+	// keepClientRoute, if set, gives server the link that the client's own query would take.
+	keepClientRoute func(server nameServer, client queryOrigin) nameServer
+}
+
+// queryOrigin describes the sender of a redirected query.
+type queryOrigin struct {
+	address netip.Addr
+	isLocal bool
+	// outputLink is where the kernel has routed the query, or 0 if that is unknown.
+	outputLink int
 }
 
 // isListed reports whether the system uses server, on any link.
@@ -96,13 +106,15 @@ func removeZone(server netip.AddrPort) netip.AddrPort {
 }
 
 // selectLink returns the way to the original destination of a redirected query. A client that has bound its socket
-// to a link has an address of that link.
-func (n *nameServers) selectLink(original netip.AddrPort, client netip.Addr) nameServer {
+// to a link has an address of that link. outputLink is as in queryOrigin.
+func (n *nameServers) selectLink(original netip.AddrPort, client netip.Addr, outputLink int) nameServer {
 	server, linkIndex := nameServer{AddrPort: original, isChosenByClient: true}, n.linkIndexes[client.WithZone("")]
 	if original.Addr().Is6() && original.Addr().IsLinkLocalUnicast() {
 		server.AddrPort = netip.AddrPortFrom(original.Addr().WithZone(cmp.Or(client.Zone(), strconv.Itoa(linkIndex))), original.Port())
 	} else if slices.Contains(n.others, nameServer{AddrPort: original, linkIndex: linkIndex}) {
 		server.linkIndex = linkIndex
+	} else if n.keepClientRoute != nil && !original.Addr().IsLoopback() && n.linkIndexes[original.Addr()] == 0 {
+		return n.keepClientRoute(server, queryOrigin{client, linkIndex != 0, outputLink})
 	}
 	return server
 }

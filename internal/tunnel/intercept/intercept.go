@@ -135,7 +135,7 @@ func (o Options) getDNSIPv6Address() netip.Addr {
 // getRefusingAddress belongs to no name, so it refuses every connection.
 func (o Options) getRefusingAddress() netip.Addr { return o.getDNSAddress().Next() }
 
-// system is the operating system's side of a Tunnel. Its methods other than ExemptConnection are not called concurrently.
+// system is the operating system's side of a Tunnel. Its methods other than ExemptConnection and FindClient are not called concurrently.
 type system interface {
 	// SetRoutes routes sorted, disjoint prefixes to the device, except exempt, which has no names. They stay blocked once it has gone.
 	SetRoutes(prefixes []netip.Prefix, exempt []exemption) error
@@ -153,6 +153,8 @@ type system interface {
 	ListAllRoutes() []netip.Prefix
 	// ListConnections returns the TCP connections to the prefixes of ListRoutes, as far as the system tracks them.
 	ListConnections() []tunnel.FlowKey
+	// FindClient returns the source that a TCP connection to the device had before any source NAT.
+	FindClient(connection tunnel.FlowKey) netip.AddrPort
 	// ListLocalSubnets returns the addresses of the other interfaces, each with its prefix length while its link is up.
 	ListLocalSubnets() ([]netip.Prefix, error)
 	// SetResolver sends the system's queries to the tunnel, and prepares the resolver process to take over.
@@ -174,6 +176,7 @@ type system interface {
 type resolverSettings struct {
 	coverage dnsCoverage
 	ports    redirectPorts
+	routing  savedRouting
 }
 
 // errIncompleteResolver is wrapped by an error of SetResolver after which a running tunnel still gets the queries.
@@ -187,8 +190,9 @@ type Tunnel struct {
 	names   *names.Table
 	// protectSocket lets one of the tunnel's own connections bypass the device.
 	protectSocket netdial.ControlFunc
-	// exemptConnection is system.ExemptConnection.
+	// exemptConnection and findClient are the methods of system that need no mutex.
 	exemptConnection func(own exemption)
+	findClient       func(connection tunnel.FlowKey) netip.AddrPort
 	// orphans holds the connections that an earlier process left open.
 	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
@@ -226,9 +230,11 @@ type Tunnel struct {
 	// redirectPorts is nil unless the DNS server runs, so that queries may be sent to it.
 	redirectPorts *redirectPorts
 	nat64         nat64State
-	coveredNames  coveredNames
-	views         knownViews
-	ownHosts      OwnHosts
+	// routing describes the last reconcileRoutes.
+	routing      savedRouting
+	coveredNames coveredNames
+	views        knownViews
+	ownHosts     OwnHosts
 	// inheritedNodes holds the addresses at which an older release has verified a covered node. They stay exempt at the node's port
 	// while ownHosts lists it, so that an upgrade cuts no other program off. It is replaced, never modified.
 	inheritedNodes map[string][]netip.Addr
@@ -264,10 +270,12 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		names: openNames(options), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		discoveryRequests: make(chan struct{}, 1), ambiguityWarning: rate.Sometimes{Interval: time.Minute}, orphans: system.ListConnections(),
 	}
-	t.responder.options, t.source, t.protectSocket, t.exemptConnection = options, t, t.exemptOwnSocket, system.ExemptConnection
+	t.responder.options, t.source, t.protectSocket = options, t, t.exemptOwnSocket
+	t.exemptConnection, t.findClient = system.ExemptConnection, system.FindClient
 	saved, err := loadServices(options)
 	if err == nil {
 		t.adoptViews(saved.knownViews)
+		t.nat64.AddPrefixes(saved.NAT64Prefixes)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved services", "path", options.ServicesFile, "error", err)
 	}
@@ -306,6 +314,7 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 		return err
 	}
 	defer stack.Close()
+	stack.findClient = t.findClient
 	stack.ResetOrphans(t.orphans)
 	stopDNS, err := t.startDNS(stack)
 	if err != nil {
@@ -387,6 +396,7 @@ func (t *Tunnel) requestSave() {
 	if t.table.Load() != nil {
 		t.servicesWriter.unsaved.Store(&servicesFile{
 			Version: servicesFileVersion, ClusterID: t.options.ClusterID, knownViews: t.views, InheritedNodes: t.inheritedNodes,
+			NAT64Prefixes: t.nat64.saved,
 		})
 		notify(t.saveRequests)
 	}
@@ -435,7 +445,8 @@ func (t *Tunnel) reconcileRoutes() {
 	t.nameServers.Store(&servers)
 	t.searchList.Store(new(t.system.ReadSearchList()))
 	t.exclusions.SetSearchDomains(t.searchList.Load().domains)
-	exempt := append(t.exclusions.ListExemptions(), exemptNameServers(append(slices.Concat(servers.forwarders...), servers.others...))...)
+	excluded := t.exclusions.ListExemptions()
+	exempt := slices.Concat(excluded, exemptNameServers(servers.listAll()))
 	localSubnets, err := t.system.ListLocalSubnets()
 	problems := []error{err}
 	if err == nil {
@@ -447,6 +458,7 @@ func (t *Tunnel) reconcileRoutes() {
 		allRoutes := slices.Concat(routes, t.system.ListAllRoutes())
 		t.allRoutes.Store(&allRoutes)
 		exempt = selectExemptions(exempt, routes, allRoutes)
+		t.routing = savedRouting{formatExemptions(selectExemptions(excluded, routes, nil)), t.options.UDPServers, t.nat64.saved}
 		problems = append(problems, t.system.SetRoutes(routes, exempt), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets)))
 	}
 	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)

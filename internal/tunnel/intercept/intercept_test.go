@@ -51,9 +51,10 @@ func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) erro
 func (s *fakeSystem) ListExemptions() []exemption { return s.exempt }
 func (*fakeSystem) HasOtherListeners() bool       { return false }
 
-func (*fakeSystem) ReleaseResolver() error                     { return nil }
-func (*fakeSystem) ExemptConnection(exemption)                 {}
-func (*fakeSystem) TakeAdvertisedNAT64Prefixes() nat64Prefixes { return nil }
+func (*fakeSystem) ReleaseResolver() error                       { return nil }
+func (*fakeSystem) FindClient(key tunnel.FlowKey) netip.AddrPort { return key.Source }
+func (*fakeSystem) ExemptConnection(exemption)                   {}
+func (*fakeSystem) TakeAdvertisedNAT64Prefixes() nat64Prefixes   { return nil }
 
 func (*fakeSystem) ListLocalSubnets() ([]netip.Prefix, error) { return nil, nil }
 func (s *fakeSystem) ListRoutes() ([]netip.Prefix, error)     { return s.routes, nil }

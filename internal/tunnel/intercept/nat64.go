@@ -162,6 +162,7 @@ func (t *Tunnel) addNAT64Prefixes(prefixes nat64Prefixes) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.nat64.AddPrefixes(prefixes) {
+		t.requestSave()
 		t.reconcileRoutes()
 	}
 }
@@ -170,24 +171,35 @@ func (t *Tunnel) addNAT64Prefixes(prefixes nat64Prefixes) {
 type nat64State struct {
 	// discovered has the newest prefix last.
 	discovered nat64Prefixes
+	// saved is discovered as of its last new prefix, so that a repeated one causes no write. It is replaced, never modified.
+	saved nat64Prefixes
 	// network describes the addresses and name servers at the last request for a discovery.
 	network string
 }
 
 func (s *nat64State) AddPrefixes(prefixes nat64Prefixes) (hasNewPrefix bool) {
 	for _, prefix := range prefixes {
+		if !isUsableNAT64Prefix(prefix) || !slices.Contains(nat64PrefixLengths, prefix.Bits()) {
+			continue
+		}
 		hasNewPrefix = hasNewPrefix || !slices.Contains(s.discovered, prefix)
 		older := slices.DeleteFunc(s.discovered, func(known netip.Prefix) bool { return known == prefix })
 		s.discovered = append(older[max(0, len(older)+1-maxNAT64Prefixes):], prefix)
 	}
+	if hasNewPrefix {
+		s.saved = slices.Clone(s.discovered)
+	}
 	return hasNewPrefix
 }
 
-// RestorePrefixes finds the prefixes of an earlier run in its routes for addressRange, and returns its untranslated routes.
+// RestorePrefixes adds the prefixes that only an earlier process has seen, which are in its routes for addressRange.
+// It returns the untranslated routes.
 func (s *nat64State) RestorePrefixes(routes []netip.Prefix, addressRange netip.Prefix) []netip.Prefix {
-	subnetRoutes := slices.DeleteFunc(slices.Clone(routes), netip.Prefix.IsSingleIP)
-	s.AddPrefixes(findNAT64Prefixes(subnetRoutes, []netip.Prefix{addressRange}))
-	translated := s.discovered.translateRoutes(routes)
+	found := findNAT64Prefixes(slices.DeleteFunc(slices.Clone(routes), netip.Prefix.IsSingleIP), []netip.Prefix{addressRange})
+	translated := appendMissing(slices.Clone(s.discovered), found...).translateRoutes(routes)
+	s.AddPrefixes(slices.DeleteFunc(found, func(prefix netip.Prefix) bool {
+		return prefix == wellKnownNAT64Prefix || slices.Contains(s.discovered, prefix)
+	}))
 	slices.SortFunc(translated, netip.Prefix.Compare)
 	return slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool {
 		_, isTranslated := slices.BinarySearchFunc(translated, route, netip.Prefix.Compare)
@@ -198,7 +210,9 @@ func (s *nat64State) RestorePrefixes(routes []netip.Prefix, addressRange netip.P
 // addTranslatedRoutes returns sorted, disjoint routes that also cover each IPv4 route under each NAT64 prefix.
 // It requires t.mutex.
 func (t *Tunnel) addTranslatedRoutes(routes, localSubnets []netip.Prefix) []netip.Prefix {
-	t.nat64.AddPrefixes(t.system.TakeAdvertisedNAT64Prefixes())
+	if t.nat64.AddPrefixes(t.system.TakeAdvertisedNAT64Prefixes()) {
+		t.requestSave()
+	}
 	isRange := func(route netip.Prefix) bool { return route == t.options.Range }
 	coverage := addressCoverage{Subnets: slices.DeleteFunc(slices.Clone(routes), isRange)}
 	if hasGlobalIPv6Address(localSubnets) {

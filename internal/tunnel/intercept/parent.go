@@ -106,13 +106,14 @@ func (*parentSystem) SetResolver(resolverSettings) error { return nil }
 func (*parentSystem) ReleaseResolver() error             { return nil }
 
 // A parent offers no firewall, and no view of the kernel's state.
-func (*parentSystem) ExemptConnection(exemption)                 {}
-func (*parentSystem) ListExemptions() []exemption                { return nil }
-func (*parentSystem) HasOtherListeners() bool                    { return false }
-func (*parentSystem) GuardLANs([]netip.Prefix) error             { return nil }
-func (*parentSystem) ListAllRoutes() []netip.Prefix              { return nil }
-func (*parentSystem) ListConnections() []tunnel.FlowKey          { return nil }
-func (*parentSystem) TakeAdvertisedNAT64Prefixes() nat64Prefixes { return nil }
+func (*parentSystem) FindClient(key tunnel.FlowKey) netip.AddrPort { return key.Source }
+func (*parentSystem) ExemptConnection(exemption)                   {}
+func (*parentSystem) ListExemptions() []exemption                  { return nil }
+func (*parentSystem) HasOtherListeners() bool                      { return false }
+func (*parentSystem) GuardLANs([]netip.Prefix) error               { return nil }
+func (*parentSystem) ListAllRoutes() []netip.Prefix                { return nil }
+func (*parentSystem) ListConnections() []tunnel.FlowKey            { return nil }
+func (*parentSystem) TakeAdvertisedNAT64Prefixes() nat64Prefixes   { return nil }
 
 // parentDevice is the device whose descriptor the parent sent last. Android creates another for each change of the settings.
 type parentDevice struct {

@@ -21,7 +21,8 @@ const (
 	logConfigMessage                                         = unix.NFNL_SUBSYS_ULOG<<8 | 1
 	logCommandAttribute, logModeAttribute, logQueueAttribute = 1, 2, 5
 	logBindCommand, logCopyPacketMode                        = 1, 2
-	logInputLinkAttribute, logPayloadAttribute               = 4, 9
+	logInputLinkAttribute, logOutputLinkAttribute            = 4, 5
+	logPayloadAttribute                                      = 9
 )
 
 const logBufferSize = 4 << 20
@@ -61,13 +62,16 @@ func (s *dnsService) serveQueryLog(socket *dnsSocket, port uint16) io.Closer {
 
 func (s *dnsService) answerLoggedQuery(attributes []byte, socket *dnsSocket, port uint16) {
 	query, payload := parseDatagram(findAttribute(attributes, logPayloadAttribute))
-	inputLink := findAttribute(attributes, logInputLinkAttribute)
-	if payload == nil || len(inputLink) != 4 {
+	inputLink, outputLink := findAttribute(attributes, logInputLinkAttribute), findAttribute(attributes, logOutputLinkAttribute)
+	if payload == nil || len(inputLink) != 4 || len(outputLink) != 4 {
 		return
 	}
 	local := selectLocalAddress(s.nameServers.Load().linkIndexes, int(binary.BigEndian.Uint32(inputLink)), query.Source.Addr())
 	if key, isRedirected := redirectUDPFlow(query, netip.AddrPortFrom(local, port)); isRedirected {
-		s.answerDatagram(key, payload, s.findRedirectedServer, func(reply []byte) { socket.WriteReply(key, reply) })
+		findServer := func(string, netip.AddrPort, netip.AddrPort) (nameServer, bool) {
+			return s.selectServer(query.Destination, key.Source.Addr(), int(binary.BigEndian.Uint32(outputLink))), true
+		}
+		s.answerDatagram(key, payload, findServer, func(reply []byte) { socket.WriteReply(key, reply) })
 	}
 }
 

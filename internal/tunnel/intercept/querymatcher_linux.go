@@ -24,6 +24,7 @@ type queryMatcher struct {
 	exempt []exemption
 	// forwardedFamilies holds the IP versions in which the machine forwards packets.
 	forwardedFamilies []ipVersion
+	bridges           []bridge
 }
 
 // actionFunc returns the end of a rule for the queries of an IP version and a transport protocol, or nil for no rule.
@@ -92,6 +93,7 @@ func (m queryMatcher) newChains(nameFormat string, chainType nftables.ChainType,
 	}
 	prerouting := newBaseChain(fmt.Sprintf(nameFormat, "prerouting"), chainType, nftables.ChainHookPrerouting, priority)
 	prerouting.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(refusedMark)...), applyVerdict(expr.VerdictAccept))
+	passBridgedFrames(prerouting, m.bridges)
 	return chainPair{output, prerouting}
 }
 

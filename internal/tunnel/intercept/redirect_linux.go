@@ -158,6 +158,7 @@ func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ru
 	for _, family := range expected.forwardedFamilies {
 		paths[family] = newForwardedQueryPaths(family, expected.rank.getPriority(r.stage)-rank(0).getPriority(tunnelStage))
 		paths[family].forward.addRule(isLeaseExpired, applyVerdict(expr.VerdictAccept))
+		passBridgedFrames(paths[family].forward, expected.bridges)
 		pathSets, pathChains := paths[family].build(translation.prerouting, deviceServers[family], r.options.getDeviceZone(), expected.ports)
 		sets, chains = append(sets, pathSets...), append(chains, pathChains...)
 	}

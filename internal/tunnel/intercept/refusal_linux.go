@@ -141,5 +141,5 @@ func removeRefusal(interfaceName string) error {
 		for rule.Priority, rule.Family = refusalPriority, family; netlink.RuleDel(rule) == nil; {
 		}
 	}
-	return replaceLoopbackGroup(refusingLoopbackGroup, 0)
+	return cmp.Or(reconcilePolicyRules(false), replaceLoopbackGroup(refusingLoopbackGroup, 0))
 }

@@ -204,6 +204,10 @@ func (p *resolverProcess) handleState(request *resolverRequest) (isOutdated bool
 		p.unsaved <- state
 	}
 	p.reconcile()
+	// The tunnel binds that address at the reply, so the address is served throughout its start.
+	if p.server != nil {
+		p.server.ReleaseListenAddress()
+	}
 	return hasStartedServing && p.isOutdated(request.Executable)
 }
 
@@ -227,12 +231,12 @@ func (p *resolverProcess) adoptState(state *resolverState) {
 		options := Options{Interface: p.options.Interface, Range: state.Range, DNSListen: state.DNSListen, Logger: p.options.Logger}
 		p.server = newFallbackServer(options, rank(state.Rank), p.watcher)
 	}
-	p.server.SetCoverage(state.Coverage)
+	p.server.SetState(state)
 }
 
 // loadState ignores the file of a tunnel that has been removed, or has not run since the boot.
 func (p *resolverProcess) loadState() *resolverState {
-	if blocked, _ := listBlockedPrefixes(p.options.Interface); len(blocked) == 0 {
+	if blocked, _ := listBlockedPrefixes(p.options.Interface); len(blocked) == 0 && !hasOwnRules(p.options.Interface) {
 		return nil
 	}
 	var state resolverState

@@ -18,6 +18,18 @@ type resolverState struct {
 	DNSListen netip.AddrPort `json:"dns_listen"`
 	Rank      uint32         `json:"rank"`
 	Coverage  dnsCoverage    `json:"coverage"`
+	// Routing is nil in the state of an older release.
+	Routing *savedRouting `json:"routing,omitempty"`
+}
+
+// savedRouting is what the routes and rules of a stopped tunnel need beside its dnsCoverage.
+type savedRouting struct {
+	// Exempt omits the name servers and the tunnel's own connections. It has the form that parseExemption takes.
+	Exempt []string `json:"exempt,omitempty"`
+	// UDPServers is Options.UDPServers.
+	UDPServers []string `json:"udp_servers,omitempty"`
+	// NAT64Prefixes is nat64State.saved.
+	NAT64Prefixes nat64Prefixes `json:"nat64_prefixes,omitempty"`
 }
 
 // hasSameServer reports whether other differs at most in what it covers.

@@ -214,6 +214,11 @@ func (s *linuxSystem) ExemptConnection(own exemption) {
 	_ = netlink.RuleAdd(newExemptionRule(getOwnerMark(s.options.Interface), own).encode(nl.GetIPFamily(own.subnet.Addr().AsSlice())))
 }
 
+func hasOwnRules(interfaceName string) bool {
+	rules, _ := listRules(netlink.FAMILY_V4)
+	return slices.ContainsFunc(rules, func(rule routingRule) bool { return rule.isOwnedBy(getOwnerMark(interfaceName)) })
+}
+
 // ListExemptions omits those of the tunnel's own connections.
 func (s *linuxSystem) ListExemptions() []exemption { return listExemptions(s.options.Interface) }
 

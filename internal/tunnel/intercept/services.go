@@ -69,6 +69,8 @@ type servicesFile struct {
 	knownViews
 	// InheritedNodes holds Tunnel.inheritedNodes.
 	InheritedNodes map[string][]netip.Addr `json:"inherited_nodes,omitempty"`
+	// NAT64Prefixes holds nat64State.saved.
+	NAT64Prefixes nat64Prefixes `json:"nat64_prefixes,omitempty"`
 	olderServicesFields
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -130,5 +131,25 @@ func TestOnlyNewerSignedViewChangesCoverage(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRestartCoversNAT64PrefixesWithoutTheSystemsRoutes(t *testing.T) {
+	options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
+	first := newTunnel(options, nil, &fakeSystem{})
+	first.SetView(View{IsSigned: true, Services: []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24"}}}})
+	first.addNAT64Prefixes(parsePrefixes("2001:db8:64::/96"))
+	first.saveState()
+	// A parent reports no routes at a start.
+	system := &fakeSystem{}
+	if newTunnel(options, nil, system); !containsAddress(system.routes, netip.MustParseAddr("2001:db8:64::a14:5")) {
+		t.Errorf("routes = %s, expected 10.20.0.0/24 under 2001:db8:64::/96", system.routes)
+	}
+}
+
+func TestExemptionsKeepTheirMeaningAsText(t *testing.T) {
+	exempt := parseExemptions([]string{"10.0.0.1", "10.0.0.0/24:443", "udp://[fd00::1]:53", "fd00::/64", "0.0.0.0/0:22"})
+	if parsed := parseExemptions(formatExemptions(exempt)); len(parsed) != 5 || !slices.Equal(parsed, exempt) {
+		t.Errorf("parsed = %s, expected %s", parsed, exempt)
 	}
 }

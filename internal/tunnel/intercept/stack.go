@@ -59,6 +59,8 @@ type packetStack struct {
 	logger    *slog.Logger
 	// takeDatagram returns true for a datagram that belongs to no flow. It may be replaced before ReadPackets, and must not keep payload.
 	takeDatagram func(key tunnel.FlowKey, payload []byte) bool
+	// findClient is system.FindClient. It may be replaced before ReadPackets.
+	findClient func(connection tunnel.FlowKey) netip.AddrPort
 	// connections holds each TCP connection that is being dialed or relayed, and handshakes those that await an ACK.
 	connections, handshakes *tunnel.TaskTable
 	windows                 windowBudget
@@ -77,6 +79,7 @@ type packetStack struct {
 func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
 	s := &packetStack{
 		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger, takeDatagram: func(tunnel.FlowKey, []byte) bool { return false },
+		findClient:  func(connection tunnel.FlowKey) netip.AddrPort { return connection.Source },
 		connections: tunnel.NewTaskTable(tunnel.MaxConnections), handshakes: tunnel.NewTaskTable(maxHandshakes),
 		datagramWarning: rate.Sometimes{Interval: time.Minute}, tieWarning: rate.Sometimes{Interval: time.Second},
 		link: &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},

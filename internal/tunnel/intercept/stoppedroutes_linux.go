@@ -8,37 +8,55 @@ import (
 	"slices"
 
 	"github.com/miekg/dns"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
 )
 
-// reconcileStoppedRoutes does for a stopped tunnel what SetRoutes does for a running one: it repairs the firewall and
-// the rules, and covers new NAT64 prefixes. Its input is the kernel's routes and rules, which a crash cannot leave outdated.
+// reconcileStoppedRoutes does for a stopped tunnel what SetRoutes does for a running one. It covers the saved subnets,
+// and also those of the kernel's routes, which a crashed tunnel may have added after its last state.
 func (s *fallbackServer) reconcileStoppedRoutes() error {
 	options := s.system.options
 	blocked, err := s.system.ListRoutes()
 	localSubnets, subnetError := s.system.ListLocalSubnets()
-	if err = errors.Join(err, subnetError); err != nil || len(blocked) == 0 {
+	if err = errors.Join(err, subnetError); err != nil {
 		return err
 	}
-	var nat64 nat64State
-	nat64.RestorePrefixes(blocked, options.Range)
-	added := s.system.TakeAdvertisedNAT64Prefixes()
-	if hasGlobalIPv6Address(localSubnets) {
-		added = append(added, wellKnownNAT64Prefix)
-		if network := fmt.Sprint(localSubnets, s.service.nameServers.Load().forwarders); network != s.network {
-			s.network = network
-			notify(s.discoveryRequests)
-		}
-	}
-	// Only a running tunnel replaces a prefix.
-	added = slices.DeleteFunc(appendMissing(nat64Prefixes{}, added...), func(prefix netip.Prefix) bool { return slices.Contains(nat64.discovered, prefix) })
-	added = added[:min(len(added), maxNAT64Prefixes-len(nat64.discovered))]
-	prefixes := mergeRoutes(slices.Concat(blocked, added.translateRoutes(blocked)))
-	exempt, udpServerPorts := readExemptionRules(options.Interface)
-	err = s.system.setFilters(prefixes, append(exempt, added.translateExemptions(exempt)...), udpServerPorts)
-	if len(added) > 0 {
-		err = errors.Join(err, reconcileRoutes(routingTable, options.Interface, 0, prefixes))
+	routes := slices.Concat(s.nat64.RestorePrefixes(blocked, options.Range), s.coverage.getAddressCoverage().Subnets, []netip.Prefix{options.Range})
+	translations := s.listNAT64Prefixes(blocked, localSubnets)
+	routes = mergeRoutes(append(routes, translations.translateRoutes(routes)...))
+	exempt, udpServerPorts := s.listSavedExemptions()
+	exempt = append(exempt, exemptNameServers(s.service.nameServers.Load().listAll())...)
+	exempt = selectExemptions(append(exempt, translations.translateExemptions(exempt)...), routes, nil)
+	err = s.system.setFilters(routes, exempt, udpServerPorts)
+	// This also deletes the routes to the device, which the clients of a crashed tunnel need for their resets.
+	if slices.SortFunc(blocked, netip.Prefix.Compare); !slices.Equal(routes, blocked) {
+		err = errors.Join(err, reconcileRoutes(routingTable, options.Interface, 0, routes))
 	}
 	return err
+}
+
+// listNAT64Prefixes takes the newly reported prefixes, and requests a discovery on a new network.
+func (s *fallbackServer) listNAT64Prefixes(blocked, localSubnets []netip.Prefix) nat64Prefixes {
+	s.nat64.AddPrefixes(s.system.TakeAdvertisedNAT64Prefixes())
+	prefixes, hasIPv6 := slices.Clone(s.nat64.discovered), hasGlobalIPv6Address(localSubnets)
+	if hasIPv6 || slices.Contains(blocked, embedSubnet(wellKnownNAT64Prefix, s.system.options.Range)) {
+		prefixes = appendMissing(prefixes, wellKnownNAT64Prefix)
+	}
+	if network := fmt.Sprint(localSubnets, s.service.nameServers.Load().forwarders); hasIPv6 && network != s.nat64.network {
+		s.nat64.network = network
+		notify(s.discoveryRequests)
+	}
+	return prefixes
+}
+
+// listSavedExemptions falls back on the kernel's rules for the state of an older release.
+func (s *fallbackServer) listSavedExemptions() (exempt []exemption, udpServerPorts []address.PortRange) {
+	options := s.system.options
+	if s.routing == nil {
+		return readExemptionRules(options.Interface)
+	}
+	options.UDPServers = s.routing.UDPServers
+	return parseExemptions(s.routing.Exempt), options.listUDPServerPorts()
 }
 
 // discoverStoppedPrefixes passes the prefixes of DNS64 to the next reconcileStoppedRoutes.

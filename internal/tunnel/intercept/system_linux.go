@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -31,6 +32,8 @@ type linuxSystem struct {
 	// listeningPorts holds the TCP ports that the last SetRoutes has found.
 	listeningPorts []uint16
 	checks         routeChecks
+	// isForwarding is as of the last SetRoutes.
+	isForwarding atomic.Bool
 	// dns, handle and resolver are unset in the resolver process.
 	dns      *systemDNS
 	handle   deviceHandle
@@ -203,6 +206,7 @@ func (s *linuxSystem) ListAllRoutes() []netip.Prefix {
 }
 
 func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) error {
+	s.isForwarding.Store(len(listForwardedFamilies()) > 0)
 	// The exemptions precede the routes, so that no exempt connection enters the tunnel meanwhile.
 	filterError := s.setFilters(prefixes, exempt, s.options.listUDPServerPorts())
 	routeError := s.checks.deviceRoutes.runIfChanged(s, prefixes, func() error {
@@ -237,7 +241,7 @@ func (s *linuxSystem) ReadSearchList() searchList { return s.dns.ReadSearchList(
 
 func (s *linuxSystem) SetResolver(settings resolverSettings) error {
 	err := s.dns.Reconcile(settings, s.linkIndex)
-	s.resolver.Publish(&resolverState{resolverVersion, s.options.Interface, s.options.Range, s.options.DNSListen, uint32(s.dns.rank), settings.coverage})
+	s.resolver.Publish(&resolverState{resolverVersion, s.options.Interface, s.options.Range, s.options.DNSListen, uint32(s.dns.rank), settings.coverage, &settings.routing})
 	return err
 }
 
@@ -248,8 +252,9 @@ func (s *linuxSystem) ReleaseResolver() error {
 
 func (s *linuxSystem) Close() error {
 	err := errors.Join(s.dns.Release(), s.dns.Close())
-	withdrawDeviceRoutes(s.options, s.linkIndex)
+	// The takeover must not wait for the routes, which may be many.
 	s.resolver.Close()
+	withdrawDeviceRoutes(s.options, s.linkIndex)
 	s.handle.Close()
 	s.watcher.Close()
 	return err

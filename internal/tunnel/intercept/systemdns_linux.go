@@ -48,6 +48,9 @@ func (r *systemDNS) ListNameServers() nameServers {
 		forwarders: []scope{listed}, tunnels: upstreams.tunnels, others: upstreams.all,
 		linkIndexes: listLinkIndexes(), prepareSocket: r.prepareSocket,
 	}
+	if hasPolicyRouting() {
+		servers.keepClientRoute = r.keepClientRoute
+	}
 	// In place of the fallback servers, the list of systemd-resolved has only the tunnel.
 	usesResolved := slices.ContainsFunc(listed, isResolvedStub) || upstreams.isFallback && r.isResolvedFile()
 	if _, err := os.Stat(resolvedUpstreamPath); err == nil && usesResolved && !r.options.DNSListen.IsValid() {
@@ -119,12 +122,19 @@ func (r *systemDNS) describeQueries() queryMatcher {
 	matcher.exempt = slices.DeleteFunc(listExemptions(r.options.Interface), func(entry exemption) bool {
 		return entry.network != "" && entry.port != dnsPort
 	})
-	for index, path := range []string{"/proc/sys/net/ipv4/ip_forward", "/proc/sys/net/ipv6/conf/all/forwarding"} {
-		if setting, err := os.ReadFile(path); err == nil && strings.TrimSpace(string(setting)) != "0" {
-			matcher.forwardedFamilies = append(matcher.forwardedFamilies, ipVersions[index])
-		}
+	if matcher.forwardedFamilies = listForwardedFamilies(); len(matcher.forwardedFamilies) > 0 {
+		matcher.bridges = listBridges()
 	}
 	return matcher
+}
+
+func listForwardedFamilies() (families []ipVersion) {
+	for index, path := range []string{"/proc/sys/net/ipv4/ip_forward", "/proc/sys/net/ipv6/conf/all/forwarding"} {
+		if setting, err := os.ReadFile(path); err == nil && strings.TrimSpace(string(setting)) != "0" {
+			families = append(families, ipVersions[index])
+		}
+	}
+	return families
 }
 
 // SetRedirects changes only what ends with this process. It must follow ListNameServers.
@@ -151,7 +161,7 @@ func (r *systemDNS) Reconcile(settings resolverSettings, linkIndex int) error {
 	redirectError := r.SetRedirects(settings, true)
 	var refusalError error
 	if redirectError == nil {
-		refusalError = r.reconcileRefusal(refusalTable{matcher, selectMulticastNames(settings.coverage)})
+		refusalError = errors.Join(r.reconcileRefusal(refusalTable{matcher, selectMulticastNames(settings.coverage)}), reconcilePolicyRules(true))
 	}
 	err := r.reconcileClients(redirectError)
 	if !reflect.DeepEqual(r.flushedCoverage, &settings.coverage) {

@@ -44,7 +44,8 @@ type routedStream struct {
 // otherwise. A program that writes and exits therefore never reports a lost job as sent.
 func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 	id := request.ID()
-	source, destination := toAddrPort(id.RemoteAddress, id.RemotePort), toAddrPort(id.LocalAddress, id.LocalPort)
+	destination := toAddrPort(id.LocalAddress, id.LocalPort)
+	source := s.findClient(tunnel.FlowKey{Source: toAddrPort(id.RemoteAddress, id.RemotePort), Destination: destination})
 	route, err := s.findRoute(address.TCP, destination)
 	if err != nil {
 		level := slog.LevelWarn

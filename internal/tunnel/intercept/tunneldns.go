@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 )
@@ -40,10 +42,25 @@ func (t *Tunnel) startDNS(stack *packetStack) (stop func(), err error) {
 	if err = errors.Join(deviceError, err); err == nil {
 		err = t.startResolver(stack, ports)
 	}
+	if err == nil {
+		var listenSockets socketGroup
+		listenSockets, err = takeListenAddress(service)
+		sockets = append(sockets, listenSockets...)
+	}
 	if err != nil {
 		stop()
 	}
 	return stop, err
+}
+
+// takeListenAddress follows startResolver, at which the resolver process releases the address. A slow one does that later.
+func takeListenAddress(service *dnsService) (socketGroup, error) {
+	const releaseTimeout = 5 * time.Second
+	for deadline := time.Now().Add(releaseTimeout); ; time.Sleep(drainPollInterval) {
+		if sockets, err := service.ServeListenAddress(); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return sockets, err
+		}
+	}
 }
 
 func (t *Tunnel) startResolver(stack *packetStack, ports redirectPorts) error {
@@ -51,7 +68,7 @@ func (t *Tunnel) startResolver(stack *packetStack, ports redirectPorts) error {
 	defer t.mutex.Unlock()
 	t.stack, t.redirectPorts = stack, &ports
 	// Only the first failure is fatal, because it shows a missing privilege.
-	if err := t.system.SetResolver(resolverSettings{t.describeCoverage(), ports}); err != nil && !errors.Is(err, errIncompleteResolver) {
+	if err := t.system.SetResolver(resolverSettings{t.describeCoverage(), ports, t.routing}); err != nil && !errors.Is(err, errIncompleteResolver) {
 		return fmt.Errorf("change the resolver settings (--dns-listen leaves them alone): %w", err)
 	}
 	return nil
@@ -60,7 +77,7 @@ func (t *Tunnel) startResolver(stack *packetStack, ports redirectPorts) error {
 // reconcileResolver requires t.mutex.
 func (t *Tunnel) reconcileResolver() {
 	if t.system != nil && t.redirectPorts != nil {
-		t.resolverWarnings = t.logNewProblems(t.resolverWarnings, t.system.SetResolver(resolverSettings{t.describeCoverage(), *t.redirectPorts}))
+		t.resolverWarnings = t.logNewProblems(t.resolverWarnings, t.system.SetResolver(resolverSettings{t.describeCoverage(), *t.redirectPorts, t.routing}))
 	}
 }
 

@@ -1,0 +1,80 @@
+package intercept
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// A query that other programs' routing rules give another link than the tunnel's own would take is repeated on a socket that is bound to that link.
+
+// policyPriority is that of the rules which let such a socket find its gateway in those programs' tables. It follows the main table.
+const policyPriority = 32769
+
+// listPolicyTables returns the tables to which other programs' rules lead, and those of the rules with policyPriority.
+func listPolicyTables(family int) (foreign, mirrored []int) {
+	rules, _ := netlink.RuleList(family)
+	for _, rule := range rules {
+		switch {
+		case rule.Priority == policyPriority && rule.Mark == forwardedQueryMark:
+			mirrored = append(mirrored, rule.Table)
+		case !slices.Contains([]int{unix.RT_TABLE_UNSPEC, unix.RT_TABLE_LOCAL, unix.RT_TABLE_MAIN, unix.RT_TABLE_DEFAULT, routingTable, lanTable}, rule.Table):
+			foreign = appendMissing(foreign, rule.Table)
+		}
+	}
+	return foreign, mirrored
+}
+
+func hasPolicyRouting() bool {
+	return slices.ContainsFunc([]int{netlink.FAMILY_V4, netlink.FAMILY_V6}, func(family int) bool {
+		foreign, _ := listPolicyTables(family)
+		return len(foreign) > 0
+	})
+}
+
+// reconcilePolicyRules gives each foreign table a rule with policyPriority if isNeeded, and deletes the other such rules.
+func reconcilePolicyRules(isNeeded bool) (err error) {
+	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
+		foreign, mirrored := listPolicyTables(family)
+		for _, table := range appendMissing(slices.Clone(foreign), mirrored...) {
+			rule := netlink.NewRule()
+			rule.Family, rule.Priority, rule.Table, rule.Mark, rule.Mask = family, policyPriority, table, forwardedQueryMark, new(uint32(forwardedQueryMark))
+			if !isNeeded || !slices.Contains(foreign, table) {
+				err = cmp.Or(err, ignoreErrno(netlink.RuleDel(rule), unix.ENOENT))
+			} else if !slices.Contains(mirrored, table) {
+				err = cmp.Or(err, ignoreErrno(netlink.RuleAdd(rule), unix.EEXIST))
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("set the routing rules with priority=%d: %w", policyPriority, err)
+	}
+	return nil
+}
+
+// findOutputLink returns 0 if there is no route.
+func findOutputLink(destination netip.Addr, options netlink.RouteGetOptions) int {
+	if routes, _ := netlink.RouteGetWithOptions(destination.AsSlice(), &options); len(routes) > 0 {
+		return routes[0].LinkIndex
+	}
+	return 0
+}
+
+// keepClientRoute is nameServers.keepClientRoute.
+func (r *systemDNS) keepClientRoute(server nameServer, client queryOrigin) nameServer {
+	if client.outputLink == 0 {
+		options := netlink.RouteGetOptions{SrcAddr: client.address.AsSlice()}
+		if !client.isLocal {
+			options.IifIndex = findOutputLink(client.address, netlink.RouteGetOptions{})
+		}
+		client.outputLink = findOutputLink(server.Addr(), options)
+	}
+	if client.outputLink != findOutputLink(server.Addr(), netlink.RouteGetOptions{Mark: r.rank.getMark()}) {
+		server.linkIndex = client.outputLink
+	}
+	return server
+}

@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+)
+
+func TestResolverRestoresRoutesAndRulesFromSavedState(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	detector := startLeakDetector(t)
+	s.startTunnel("tunnel", "--exempt", "10.20.0.9:443").Stop()
+	requireRepair := func(stage string) {
+		t.Helper()
+		waitUntil(t, convergenceTimeout, stage+": the covered address is unreachable, and the exempt port is not", func() error {
+			return s.laptop.checkOutput("ip route show table 18502 | grep 'unreachable 10.20.0.0/24'; ip route get 10.20.0.9 ipproto tcp dport 443", "dev eth0")
+		})
+		if leaks := detector.listLeaks(stage, s.listOutboundRoutes()); len(leaks) > 0 {
+			t.Errorf("datagrams left in clear: %q", leaks)
+		}
+	}
+	// The routes of the other IP version stay.
+	s.laptop.require("ip -4 route flush table 18502; ip rule delete to 10.20.0.9")
+	requireRepair("deleted")
+	resolver := waitForResolver(t, 0)
+	requireNoError(t, syscall.Kill(resolver, syscall.SIGSTOP))
+	s.laptop.require("ip -4 route flush table 18502; ip -6 route flush table 18502")
+	requireNoError(t, syscall.Kill(resolver, syscall.SIGKILL))
+	requireRepair("deleted during a crash")
+}
+
+func TestStoppedTunnelExemptsOnlyCurrentNameServer(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.startTunnel("tunnel").Stop()
+	runShell(t, "ip address add 10.20.0.54/32 dev lo")
+	socket, err := net.ListenPacket("udp", "10.20.0.54:53")
+	requireNoError(t, err)
+	serveDNS(t, socket, publicAddress)
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 10.20.0.54\n"), 0))
+	s.requireLookups("covered server", map[string]string{"www.example": publicAddress})
+	s.requireLookups("covered server", map[string]string{"wms.corp.example": ""})
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte(laptopResolvConf), 0))
+	waitUntil(t, convergenceTimeout, "the former server is unreachable", func() error {
+		return s.laptop.checkOutput("! ip route get 10.20.0.54 ipproto udp dport 53", "")
+	})
+}
+
+func TestStoppedTunnelReplacesOldestNAT64Prefix(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	runShell(t, "ip address add fe80::1/64 dev laptop nodad")
+	s.laptop.require("echo 2 > /proc/sys/net/ipv6/conf/eth0/accept_ra")
+	tunnel := s.startTunnel("tunnel")
+	listRoutes := func(index int) string {
+		return s.laptop.require(fmt.Sprintf("ip -6 route show table 18502 root 2001:db8:%d::/96", index))
+	}
+	const prefixCount = 8
+	for index := 1; index <= prefixCount+1; index++ {
+		if index > prefixCount {
+			tunnel.Stop()
+		}
+		waitUntil(t, convergenceTimeout, fmt.Sprintf("prefix %d is covered", index), func() error {
+			advertiseNAT64Prefix(t, fmt.Sprintf("2001:db8:%d::", index))
+			return checkCondition(listRoutes(index) != "", "it has no routes")
+		})
+	}
+	waitUntil(t, convergenceTimeout, "only the oldest prefix is dropped", func() error {
+		return checkCondition(listRoutes(1) == "" && listRoutes(2) != "", "first=%q second=%q", listRoutes(1), listRoutes(2))
+	})
+}
+
+func TestResolverServesDNSListenAddressWhileTunnelStarts(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	server, flags := route{s.scanner, "", "192.168.50.1"}, []string{"--dns-listen", "192.168.50.1:53"}
+	s.startTunnel("first", flags...).Stop()
+	waitForAnswer(t, server, "www.example.", publicAddress)
+	// The start blocks at this file, after it has taken the device.
+	namesPath := s.resolveIdentity("scanner") + ".names"
+	requireNoError(t, os.Remove(namesPath))
+	requireNoError(t, syscall.Mkfifo(namesPath, 0o600))
+	s.laptop.start("second", append([]string{binaryPath, "tunnel", "--identity", s.resolveIdentity("scanner")}, flags...)...)
+	var writer *os.File
+	waitUntil(t, convergenceTimeout, "the tunnel reads its names", func() (err error) {
+		writer, err = os.OpenFile(namesPath, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err
+	})
+	if ip, err := queryAddress(server, "www.example."); ip != publicAddress {
+		t.Errorf("during the start: address=%q error=%v, expected %s", ip, err, publicAddress)
+	}
+	requireNoError(t, errors.Join(os.Remove(namesPath), writer.Close()))
+	waitForAnswer(t, server, "wms.corp.example.", "198.1")
+}
+
+// The conntrack entry of a half-closed connection expires after a minute, and the tunnel's keepalive creates it again.
+func TestCrashResetsConnectionWhoseEntryServerHasCreated(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.warehouse.require("ip address add 10.20.0.6/32 dev lo")
+	listener := s.warehouse.listen("10.20.0.6:" + echoPort)
+	tunnel := s.startTunnel("tunnel")
+	var client net.Conn
+	waitUntil(t, convergenceTimeout, "a connection is open", func() (err error) {
+		client, err = route{s.laptop, "", "10.20.0.6"}.dial("tcp", echoPort)
+		return err
+	})
+	defer client.Close()
+	requireNoError(t, client.(*net.TCPConn).SetKeepAlive(false))
+	server, err := listener.Accept()
+	requireNoError(t, err)
+	defer server.Close()
+	s.laptop.enter(func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
+	_, err = server.Write([]byte("$"))
+	requireNoError(t, err)
+	_ = client.SetDeadline(time.Now().Add(convergenceTimeout))
+	_, err = client.Read(make([]byte, 1))
+	requireNoError(t, err)
+	tunnel.Kill()
+	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("Read = %v, expected ECONNRESET", err)
+	}
+}
