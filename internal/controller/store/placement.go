@@ -46,7 +46,7 @@ func (e *edit) checkPlacement() error {
 	}
 	if len(regions) < minPlacedRegionCount {
 		return newInvalid("voter_placement=per_region needs controllers in at least %d regions, and there would be region_count=%d: "+
-			"first add a replacement with `holdfast cluster add`, which need not be started yet, or use voter_placement=all", minPlacedRegionCount, len(regions))
+			"first add a controller in another region, or use voter_placement=all", minPlacedRegionCount, len(regions))
 	}
 	return nil
 }
