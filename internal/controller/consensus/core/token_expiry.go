@@ -27,12 +27,23 @@ type tokenExpiryState struct {
 	requested uint64
 }
 
-func (c *Core) awaitsKeyRevocation() bool { return c.disk.metadata.KeyRevocation != 0 }
+// awaitsKeyRevocation reports whether an open revocation keeps this member from serving. If quorum is lost before it commits, it is postponed again.
+func (c *Core) awaitsKeyRevocation() bool {
+	metadata := c.disk.metadata
+	if metadata.KeyRevocation == 0 {
+		return false
+	}
+	return !metadata.IsKeyRevocationPostponable || c.election.leader != raft.None && !c.isCommitBlocked()
+}
 
 func (c *Core) requireKeyRevocation(reason string, attributes ...any) {
 	c.config.Logger.Warn("earlier sessions could outlive their lifetime, so the signing keys are revoked and devices log in again",
 		append([]any{"reason", reason}, attributes...)...)
-	c.disk.metadata.KeyRevocation = c.drawNonce()
+	metadata := c.disk.metadata
+	// After a cold start no other member serves, so this one would be the first to accept the earlier tokens.
+	isColdStart := c.election.isLeader && c.time.source != timeFromCluster
+	metadata.IsKeyRevocationPostponable = !isColdStart && (metadata.KeyRevocation == 0 || metadata.IsKeyRevocationPostponable)
+	metadata.KeyRevocation = c.drawNonce()
 	c.markMetadataDirty()
 }
 

@@ -640,8 +640,10 @@ type Metadata struct {
 	TimeStepBackNs int64 `protobuf:"varint,81,opt,name=time_step_back_ns,json=timeStepBackNs,proto3" json:"time_step_back_ns,omitempty"`
 	// How far the wall clock found cluster time behind after a reboot, until the peers' wall clocks have been compared, or 0.
 	SuspectedLostTimeNs int64 `protobuf:"varint,82,opt,name=suspected_lost_time_ns,json=suspectedLostTimeNs,proto3" json:"suspected_lost_time_ns,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Whether key_revocation stops the controller only while it can commit. That of a cold start stops it in any case.
+	IsKeyRevocationPostponable bool `protobuf:"varint,83,opt,name=is_key_revocation_postponable,json=isKeyRevocationPostponable,proto3" json:"is_key_revocation_postponable,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -777,6 +779,13 @@ func (x *Metadata) GetSuspectedLostTimeNs() int64 {
 		return x.SuspectedLostTimeNs
 	}
 	return 0
+}
+
+func (x *Metadata) GetIsKeyRevocationPostponable() bool {
+	if x != nil {
+		return x.IsKeyRevocationPostponable
+	}
+	return false
 }
 
 // CounterGap is the range of disk counters that a start skipped, both ends
@@ -1288,7 +1297,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\x8b\x05\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xce\x05\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1306,7 +1315,8 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIds\x12%\n" +
 	"\x0ekey_revocation\x18P \x01(\x06R\rkeyRevocation\x12)\n" +
 	"\x11time_step_back_ns\x18Q \x01(\x03R\x0etimeStepBackNs\x123\n" +
-	"\x16suspected_lost_time_ns\x18R \x01(\x03R\x13suspectedLostTimeNsJ\x04\b\x1e\x10\x1f\"4\n" +
+	"\x16suspected_lost_time_ns\x18R \x01(\x03R\x13suspectedLostTimeNs\x12A\n" +
+	"\x1dis_key_revocation_postponable\x18S \x01(\bR\x1aisKeyRevocationPostponableJ\x04\b\x1e\x10\x1f\"4\n" +
 	"\n" +
 	"CounterGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +

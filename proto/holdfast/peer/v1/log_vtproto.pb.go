@@ -214,6 +214,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.KeyRevocation = m.KeyRevocation
 	r.TimeStepBackNs = m.TimeStepBackNs
 	r.SuspectedLostTimeNs = m.SuspectedLostTimeNs
+	r.IsKeyRevocationPostponable = m.IsKeyRevocationPostponable
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -749,6 +750,9 @@ func (this *Metadata) EqualVT(that *Metadata) bool {
 		return false
 	}
 	if this.SuspectedLostTimeNs != that.SuspectedLostTimeNs {
+		return false
+	}
+	if this.IsKeyRevocationPostponable != that.IsKeyRevocationPostponable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1496,6 +1500,18 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsKeyRevocationPostponable {
+		i--
+		if m.IsKeyRevocationPostponable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.SuspectedLostTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedLostTimeNs))
@@ -2328,6 +2344,9 @@ func (m *Metadata) SizeVT() (n int) {
 	}
 	if m.SuspectedLostTimeNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectedLostTimeNs))
+	}
+	if m.IsKeyRevocationPostponable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4183,6 +4202,26 @@ func (m *Metadata) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsKeyRevocationPostponable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsKeyRevocationPostponable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
