@@ -23,3 +23,16 @@ An explicit `close` of a connection or a client stays clean, also in a `finally`
 
 Java's hooks run concurrently, and Python's in reverse order of registration, so neither language has a last one. Both end in C's `exit`, so the library's own hook follows them, and serves C programs too.
 Python dies of SIGINT after a `KeyboardInterrupt`, which `Py_AtExit` covers, and `os._exit` is wrapped.
+
+## Cost
+
+Each call now changes the signal mask twice, a call that blocks passes through a goroutine, and Python's main thread waits and transfers in separate calls.
+Three alternating runs between the main threads of two Python processes, which shared 2 cores of a busy machine with a dev cluster:
+
+| | Before | After |
+|---|---|---|
+| A read of one buffered byte | 9.2, 10.3, 11.5 µs | 10.8, 9.1, 9.9 µs |
+| Median round trip of one byte | 711, 791, 726 µs | 994, 802, 894 µs |
+| 100 MiB in reads of 64 KiB | 135, 109, 143 MB/s | 114, 80, 109 MB/s |
+
+C and Java were not measured.
