@@ -55,7 +55,7 @@ The first half is a table that all users of the machine share, in `/dev/shm` for
 | An IPv6 flow label with a linger time as the lease | Scoped by the namespace and outlasts its process, but needs Linux with IPv6, and the kernel has 4,096 of them |
 | A shared table beside each host's file | Chosen |
 
-It costs a read and a write for each new flow, and for each 10 s of a busy one. Opening it for each claim took 10% of a host with 10,000 flows, so a process reopens it once a second. Any local user can fill or clear it; one can also bind every port.
+It costs a read and a write for each new flow, and for each 10 s of a busy one. Opening it for each claim took 10% of a host with 10,000 flows, so a process reopens it once a second. Any local user can fill it, as one can also bind every port. Clearing it [no longer erases a lease](bugs/local-user-clears-udp-ports.md).
 That left containers that share a network namespace and not `/dev/shm`, which [the last section](#hosts-with-no-common-directory) covers; Windows hosts under different unprivileged accounts, which warn; and two hosts with different files across a reboot that takes under 2 minutes.
 `TestLateReplyReachesNoCallerOfHostWithAnotherFile` fails without the table.
 

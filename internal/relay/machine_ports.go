@@ -27,6 +27,9 @@ type machinePorts struct {
 	mutex    sync.Mutex
 	file     *os.File
 	openedAt time.Time
+	// accounts was opened at openedAt, with accountsError.
+	accounts      accountPorts
+	accountsError error
 }
 
 // locateMachinePorts returns a path that every user can create. The 1 is the format's version.
@@ -59,18 +62,28 @@ func (m *machinePorts) refusesEveryPort(err error) bool {
 	return m.namespace == nil && errors.Is(err, errMachinePortsDenied)
 }
 
+// claimInFile returns false and no error exactly if a table names another owner.
 func (m *machinePorts) claimInFile(owner uint64, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.file == nil || time.Since(m.openedAt) >= machinePortsReopenInterval {
+	if time.Since(m.openedAt) >= machinePortsReopenInterval {
 		// A nil file returns an error.
-		_ = m.file.Close()
-		if m.file, err = m.openFile(); err != nil {
-			return false, err
-		}
-		m.openedAt = time.Now()
+		_, _ = m.file.Close(), m.accounts.close()
+		m.accounts, m.accountsError = openAccountPorts(m.path)
+		m.file, m.openedAt = nil, time.Now()
 	}
-	return claimSharedRecord(m.file, owner, port, server)
+	if m.accounts.hasOtherOwner(owner, port, server) {
+		return false, nil
+	}
+	if m.file == nil {
+		m.file, err = m.openFile()
+	}
+	if err == nil {
+		if isClaimed, err = claimSharedRecord(m.file, owner, port, server); !isClaimed && err == nil {
+			return false, nil
+		}
+	}
+	return isClaimed, errors.Join(err, m.accountsError, m.accounts.recordLease(owner, port, server))
 }
 
 func claimSharedRecord(table *os.File, owner uint64, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
@@ -100,10 +113,17 @@ func (m *machinePorts) openFile() (*os.File, error) {
 	if !listed.Mode().IsRegular() || hasOtherLinks(listed) {
 		return nil, fmt.Errorf("path=%s has mode=%s, expected a regular file with no other hard link", path, listed.Mode())
 	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	file, err := openListedFile(path, listed, os.O_RDWR)
 	if errors.Is(err, os.ErrPermission) {
 		return nil, fmt.Errorf("%w: %w", errMachinePortsDenied, err)
-	} else if err != nil {
+	}
+	return file, err
+}
+
+// openListedFile fails unless path is still the file that listed describes.
+func openListedFile(path string, listed os.FileInfo, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, flags|openWithoutBlocking, 0)
+	if err != nil {
 		return nil, err
 	}
 	if opened, err := file.Stat(); err != nil || !os.SameFile(listed, opened) {

@@ -6,6 +6,11 @@ import (
 	"golang.org/x/sys/windows"
 )
 
+const openWithoutBlocking = 0
+
+// getOwnerID returns -1, as os.Geteuid does.
+func getOwnerID(os.FileInfo) int { return -1 }
+
 // hasOtherLinks returns false, because only a user who may write a file can link to it.
 func hasOtherLinks(os.FileInfo) bool { return false }
 
