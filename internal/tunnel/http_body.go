@@ -25,12 +25,14 @@ type bodyCopier struct {
 	source *bufio.Reader
 	// destination never fails: see discardingWriter.
 	destination *bufio.Writer
-	buffer      []byte
+	// framing is destination, unless the chunks are decoded.
+	framing io.StringWriter
+	buffer  []byte
 }
 
 // copyBody returns nil only at the end that size declares, so io.EOF for sizeUntilEOF. Malformed chunks give a statusError.
 func copyBody(destination *bufio.Writer, source *bufio.Reader, size bodySize) error {
-	copier := bodyCopier{source: source, destination: destination}
+	copier := bodyCopier{source: source, destination: destination, framing: destination}
 	switch size {
 	case sizeChunked:
 		return copier.copyChunks()
@@ -38,6 +40,17 @@ func copyBody(destination *bufio.Writer, source *bufio.Reader, size bodySize) er
 		return copier.copyBytes(math.MaxInt64)
 	}
 	return copier.copyBytes(int64(size))
+}
+
+// decodeChunks is copyBody for a recipient that does not know the chunked coding. It drops the trailers.
+func decodeChunks(destination *bufio.Writer, source *bufio.Reader) error {
+	copier := bodyCopier{source: source, destination: destination, framing: io.Discard.(io.StringWriter)}
+	err := copier.copyChunks()
+	if isEOF(err) {
+		// That recipient would take an EOF for the body's end.
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 func (c *bodyCopier) copyBytes(remainingSize int64) error {
@@ -68,7 +81,7 @@ func (c *bodyCopier) copyChunks() error {
 		if err != nil {
 			return newSyntaxError("chunk size=%.64q, expected a hexadecimal number", sizeText)
 		}
-		if _, _ = c.destination.WriteString(line + "\r\n"); size == 0 {
+		if _, _ = c.framing.WriteString(line + "\r\n"); size == 0 {
 			return c.copyTrailers()
 		}
 		if err := c.copyBytes(int64(size)); err != nil {
@@ -79,7 +92,7 @@ func (c *bodyCopier) copyChunks() error {
 		} else if line != "" {
 			return newSyntaxError("a chunk is longer than its size=%d", size)
 		}
-		_, _ = c.destination.WriteString("\r\n")
+		_, _ = c.framing.WriteString("\r\n")
 	}
 }
 
@@ -103,7 +116,7 @@ func (c *bodyCopier) copyTrailers() error {
 	reader := lineReader{source: c.source, limit: maxHeaderSize}
 	trailers, err := reader.readFields(false)
 	if err == nil {
-		_, _ = c.destination.WriteString(trailers.encode())
+		_, _ = c.framing.WriteString(trailers.encode())
 	}
 	return err
 }

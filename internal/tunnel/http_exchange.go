@@ -211,12 +211,9 @@ func (x *httpExchange) relayResponse(response *httpResponse) sessionAction {
 	keepsServer := x.request.isPersistent() && response.isPersistent() && response.bodySize != sizeUntilEOF
 	// A client that is still sending must learn that the server closes.
 	outlivesServer := x.request.isPersistent() && response.bodySize != sizeUntilEOF && x.isRequestRead.Load()
-	keepsClient := (keepsServer || outlivesServer) && !x.mayOmitBody()
-	output := bufio.NewWriter(x.toClient)
-	_, _ = output.WriteString(response.encode(response.fields.omitHopByHop().appendConnection(x.request.version, keepsClient)))
-	err := copyBody(output, x.server.responses.Reader, response.bodySize)
-	x.isResponseComplete.Store(err == nil)
-	if _ = output.Flush(); err != nil && !isEOF(err) {
+	keepsClient := (keepsServer || outlivesServer) && !x.mayOmitBody() && !x.mustDecode(response)
+	err := x.copyResponse(response, keepsClient)
+	if err != nil && !isEOF(err) {
 		return x.abort()
 	}
 	if isClosed(x.toClient.failed) {
@@ -224,7 +221,7 @@ func (x *httpExchange) relayResponse(response *httpResponse) sessionAction {
 		return x.abort()
 	}
 	x.server.responses.watchForMessage()
-	hasServerEnded, err := x.awaitUpload(isEOF(err))
+	hasServerEnded, err := x.awaitUpload(isEOF(err) || x.mustDecode(response))
 	switch {
 	case x.ctx.Err() != nil:
 		return x.abort()
@@ -241,10 +238,31 @@ func (x *httpExchange) relayResponse(response *httpResponse) sessionAction {
 	return actionContinue
 }
 
+// mustDecode reports whether the client does not know the response's chunked coding. Only an EOF can then end the body.
+func (x *httpExchange) mustDecode(response *httpResponse) bool {
+	return x.request.version == version10 && response.bodySize == sizeChunked
+}
+
+// copyResponse has the result of copyBody.
+func (x *httpExchange) copyResponse(response *httpResponse, keepsClient bool) (err error) {
+	source, output := x.server.responses.Reader, bufio.NewWriter(x.toClient)
+	fields := response.fields.omitHopByHop().appendConnection(x.request.version, keepsClient)
+	if x.mustDecode(response) {
+		_, _ = output.WriteString(response.encode(fields.omitNames("transfer-encoding", "trailer")))
+		err = decodeChunks(output, source)
+	} else {
+		_, _ = output.WriteString(response.encode(fields))
+		err = copyBody(output, source, response.bodySize)
+	}
+	x.isResponseComplete.Store(err == nil)
+	_ = output.Flush()
+	return err
+}
+
 // errUploadInterrupted says that the server has stopped receiving before the end of the request.
 var errUploadInterrupted = errors.New("the server's connection ended during the upload")
 
-// awaitUpload follows the response, which hasServerEnded says has ended with the server's EOF. Until the request has ended too,
+// awaitUpload follows the response, which hasServerEnded says ends with an EOF. Until the request has ended too,
 // the end of the server's output passes to the client. It returns whether an EOF has.
 func (x *httpExchange) awaitUpload(hasServerEnded bool) (isClientHalfClosed bool, err error) {
 	responses := &x.server.responses

@@ -248,12 +248,12 @@ func (r *httpRequest) encodeForServer() (hostPort, header string, err error) {
 	if err != nil || !httpguts.ValidHostHeader(host) {
 		return "", "", newSyntaxError("host=%.256q is not valid in a Host field", server.Host)
 	}
-	fields := r.fields.omitHopByHop().appendConnection(r.version, r.isPersistent())
+	fields := r.fields.omitHopByHop().appendConnection(version11, r.isPersistent())
 	if r.isUpgrade() {
 		// Both ends negotiate the next protocol, with Connection and the fields that it names.
 		fields = r.fields.omitNames("proxy-connection", "proxy-authorization")
 	}
-	header = fmt.Sprintf("%s %s %s\r\nHost: %s\r\n%s", r.method, path, r.version, host, fields.omitNames("host").encode())
+	header = fmt.Sprintf("%s %s %s\r\nHost: %s\r\n%s", r.method, path, version11, host, fields.omitNames("host").encode())
 	return net.JoinHostPort(server.Hostname(), cmp.Or(server.Port(), "80")), header, nil
 }
 

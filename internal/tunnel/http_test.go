@@ -253,3 +253,15 @@ func TestHTTPProxyResetsServerOfVanishedClient(t *testing.T) {
 		t.Errorf("Write error=%v, expected ECONNRESET", err)
 	}
 }
+
+func TestHTTPProxyDecodesChunksForOlderClient(t *testing.T) {
+	for ending, isComplete := range map[string]bool{"0\r\nChecksum: 1\r\n\r\n": true, "": false} {
+		client, server, _, _ := forwardRequest(t, "GET http://wms/ HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
+		fmt.Fprint(server, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nlabel\r\n"+ending)
+		server.Close()
+		reply, err := io.ReadAll(client)
+		if isComplete && (err != nil || string(reply) != "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nlabel") || !isComplete && !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("is_complete=%t: got %q and error=%v, expected EOF exactly after the whole body", isComplete, reply, err)
+		}
+	}
+}
