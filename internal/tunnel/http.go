@@ -80,6 +80,19 @@ type serverConn struct {
 	responses messageSource
 	// isReused is set once it has carried a complete exchange.
 	isReused bool
+	// hasAnsweredEarly is set if its last response preceded the request's end, and so does not confirm that body.
+	hasAnsweredEarly bool
+}
+
+// closeOutput reports whether the server will read EOF. It may be repeated.
+func (c *serverConn) closeOutput() bool {
+	halfCloser, canHalfClose := c.conn.(interface{ CloseWrite() error })
+	return canHalfClose && halfCloser.CloseWrite() == nil
+}
+
+// mayHaveLostUpload reports whether the connection has failed since an early response. It requires that the watch has ended.
+func (c *serverConn) mayHaveLostUpload() bool {
+	return c.hasAnsweredEarly && c.responses.watchError != nil && !isEOF(c.responses.watchError)
 }
 
 // serve has the result of a connectFunc.
@@ -92,6 +105,9 @@ func (s *httpSession) serve() net.Conn {
 	}
 	if action == actionJoin {
 		return s.server.conn
+	}
+	if action == actionClose && s.server != nil && s.server.hasAnsweredEarly {
+		action = s.awaitServerEnd()
 	}
 	if action != actionAbort {
 		_ = s.client.CloseWrite()
@@ -110,6 +126,20 @@ func (s *httpSession) serve() net.Conn {
 	s.client.Close()
 	_ = s.requests.awaitWatch()
 	return nil
+}
+
+// awaitServerEnd withholds the client's EOF until the server has ended too.
+func (s *httpSession) awaitServerEnd() sessionAction {
+	s.server.closeOutput()
+	select {
+	case <-s.server.responses.watchEnded:
+		if !s.server.mayHaveLostUpload() {
+			return actionClose
+		}
+	case <-s.ctx.Done():
+	case <-time.After(httpIdleTimeout):
+	}
+	return actionAbort
 }
 
 func (s *httpSession) serveRequest() sessionAction {
@@ -141,6 +171,9 @@ func (s *httpSession) awaitRequest() (*httpRequest, error) {
 		select {
 		case <-s.requests.watchEnded:
 		case <-s.server.responses.watchEnded:
+			if s.server.mayHaveLostUpload() {
+				return nil, s.server.responses.watchError
+			}
 			s.releaseServer()
 		case <-time.After(httpIdleTimeout):
 			s.releaseServer()
@@ -225,6 +258,7 @@ func (s *httpSession) dialHost(hostPort string) (net.Conn, error) {
 
 // refuseRequest answers a request whose body is unread, and discards that body.
 func (s *httpSession) refuseRequest(request *httpRequest, cause error) sessionAction {
+	s.releaseServer()
 	// A client that awaits 100 Continue may or may not send the body.
 	isPersistent := request.isPersistent() && !request.expectsContinue()
 	if s.writeRefusal(request, cause, isPersistent) != nil {

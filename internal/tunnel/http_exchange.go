@@ -112,10 +112,10 @@ func (x *httpExchange) relayRequest(header string) error {
 	} else if err == nil {
 		err = awaitMessage(source)
 	}
-	switch halfCloser, canHalfClose := x.server.conn.(interface{ CloseWrite() error }); {
-	case isEOF(err) && canHalfClose:
+	switch {
+	case isEOF(err):
 		// Only the server can tell whether a half-close abandons the request.
-		x.isEOFRelayed.Store(halfCloser.CloseWrite() == nil)
+		x.isEOFRelayed.Store(x.server.closeOutput())
 	case err != nil && !errors.Is(err, os.ErrDeadlineExceeded) && !x.isResponseComplete.Load():
 		x.cancel(err)
 	}
@@ -212,6 +212,7 @@ func (x *httpExchange) relayResponse(response *httpResponse) sessionAction {
 	// A client that is still sending must learn that the server closes.
 	outlivesServer := x.request.isPersistent() && response.bodySize != sizeUntilEOF && x.isRequestRead.Load()
 	keepsClient := (keepsServer || outlivesServer) && !x.mayOmitBody() && !x.mustDecode(response)
+	x.server.hasAnsweredEarly = !x.isRequestRead.Load()
 	err := x.copyResponse(response, keepsClient)
 	if err != nil && !isEOF(err) {
 		return x.abort()

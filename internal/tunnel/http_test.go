@@ -265,3 +265,18 @@ func TestHTTPProxyDecodesChunksForOlderClient(t *testing.T) {
 		}
 	}
 }
+
+// After an early response, only the way in which the server ends shows whether it has taken the body.
+func TestHTTPProxyPassesResetThatFollowsEarlyResponse(t *testing.T) {
+	for _, fields := range []string{"", "Connection: close\r\n"} {
+		client, server, clientInput, serverInput := forwardRequest(t, "PUT http://wms/ HTTP/1.1\r\nContent-Length: 5\r\n"+fields+"\r\n")
+		fmt.Fprint(server, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+		requireStatus(t, clientInput, http.StatusAccepted)
+		fmt.Fprint(client, "label")
+		mustSucceed(serverInput.Discard(1))
+		relay.Abort(server)
+		if _, err := io.ReadAll(clientInput); !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("fields=%q: error=%v, expected ECONNRESET", fields, err)
+		}
+	}
+}
