@@ -64,16 +64,16 @@ func (s *Server) commitRequest(ctx context.Context, requestID string, transactio
 }
 
 func (s *Server) proposeTransaction(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
-	// Before Revision3 the log may have a v0.4.1 member, which lacks this field.
-	if transaction.HasNarrowCondition && s.Store.Current().ActiveRevision() < store.Revision3 {
+	// Before Revision4 the log may have a member that lacks this field.
+	if transaction.HasNarrowCondition && s.Store.Current().ActiveRevision() < store.Revision4 {
 		transaction.HasNarrowCondition = false
 	}
 	command, err := store.EncodeCommand(transaction)
 	if err != nil {
 		return nil, err
 	}
-	needsPreparation := s.Store.Current().NeedsPreparation(transaction)
-	if transaction.ExpectedIndex != 0 || needsPreparation {
+	needsPreparation, needsNameCheck := s.Store.Current().NeedsPreparation(transaction), s.Store.Current().NeedsNameCheck(transaction)
+	if transaction.ExpectedIndex != 0 || needsPreparation || needsNameCheck {
 		index, err := s.Node.ReadIndex(ctx)
 		if err != nil {
 			return nil, err
@@ -88,6 +88,9 @@ func (s *Server) proposeTransaction(ctx context.Context, requestID string, trans
 			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
 		}
 		command = store.EncodeValidCommand(transaction)
+	}
+	if conflict, isRefused := errors.AsType[*apierror.Error](s.Store.Current().CheckNameClaims(transaction)); isRefused {
+		return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
 	}
 	if transaction.ExpectedIndex != 0 {
 		expectedIndex, err := s.Store.Current().RestateCondition(transaction)
@@ -231,8 +234,8 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	// Before Revision3 a retry may reach a v0.4.1 member, which compares the hash of the transaction.
-	if request.ContentHash != 0 && s.Store.Current().ActiveRevision() >= store.Revision3 {
+	// Before Revision4 a retry may reach a member that compares the hash of the transaction.
+	if request.ContentHash != 0 && s.Store.Current().ActiveRevision() >= store.Revision4 {
 		contentHash = request.ContentHash
 	}
 	// This follows the hash, so that a retry at a v0.4.1 member has the same content.

@@ -11,38 +11,57 @@ import (
 )
 
 // Invariant: an addressable service has no Terminator and no TerminatorRecord, and exists only from Revision3 on.
-// Its name is one DNS label, and no other service has a name in that subdomain, whoever may dial it.
+// Unless they predate Revision4, its name is one DNS label, and no other service has a name in that subdomain, whoever may dial it.
 
 const (
 	addressableCharacters = "abcdefghijklmnopqrstuvwxyz0123456789-_"
 	punycodePrefix        = "xn--"
 )
 
-func validateAddressable(service *apiv1.Service) error {
-	if !service.Addressable {
-		return nil
-	}
-	return cmp.Or(requireCondition(len(service.Addresses) == 0, "an addressable service takes no addresses: its hosts are HOST.SERVICE.holdfast.internal"),
-		requireCondition(strings.Trim(service.Name, addressableCharacters) == "",
-			"the name of an addressable service may have only lower-case ASCII letters, digits, - and _, because it is one label of HOST.SERVICE.holdfast.internal"),
-		requireCondition(!strings.HasPrefix(service.Name, punycodePrefix), "the name of an addressable service cannot start with xn--, which DNS reads as another name"))
+func validateAddressableName(name string) error {
+	return cmp.Or(requireCondition(strings.Trim(name, addressableCharacters) == "",
+		"the name of an addressable service may have only lower-case ASCII letters, digits, - and _, because it is one label of HOST.SERVICE.holdfast.internal"),
+		requireCondition(!strings.HasPrefix(name, punycodePrefix), "the name of an addressable service cannot start with xn--, which DNS reads as another name"))
 }
 
-// checkAddressableSubdomains follows the puts. Only a service that has become addressable makes it visit every other.
-func (e *edit) checkAddressableSubdomains() error {
-	services := e.services.rows.NotSharedWith(&e.base.services.rows)
-	for service := range e.services.rows.NotSharedWith(&e.base.services.rows) {
-		if service.Addressable && !e.base.services.rows.Get(service.Id).GetAddressable() {
-			services = e.services.rows.All()
-			break
+// checkAddressableNames judges the services that the puts create or make addressable. Only the latter make it visit every other.
+func (e *edit) checkAddressableNames() error {
+	var createdNames []string
+	isAddressableByName, isConverted := map[string]bool{}, map[string]bool{}
+	for _, object := range e.transaction.Puts {
+		service := object.GetService()
+		if service == nil {
+			continue
+		}
+		stored := e.ServiceByName(service.Name)
+		if isAddressableByName[service.Name] = service.Addressable; stored == nil {
+			createdNames = append(createdNames, service.Name)
+		}
+		if service.Addressable && !stored.GetAddressable() {
+			if err := validateAddressableName(service.Name); err != nil {
+				return locateObjectError(err, object)
+			}
+			isConverted[service.Name] = true
 		}
 	}
-	for service := range services {
-		if label := foldLastLabel(service.Name); label != service.Name && e.ServiceByName(label).GetAddressable() {
-			return newInvalid("service %q would take one of the DNS names of the addressable service %q and its hosts; rename either", service.Name, label)
+	for _, name := range createdNames {
+		label := foldLastLabel(name)
+		if isAddressable, isPut := isAddressableByName[label]; label != name && (isAddressable || !isPut && e.ServiceByName(label).GetAddressable()) {
+			return newSubdomainError(name, label)
+		}
+	}
+	if len(isConverted) > 0 {
+		for service := range e.services.rows.All() {
+			if label := foldLastLabel(service.Name); label != service.Name && isConverted[label] {
+				return newSubdomainError(service.Name, label)
+			}
 		}
 	}
 	return nil
+}
+
+func newSubdomainError(name, addressableName string) error {
+	return newInvalid("service %q would take one of the DNS names of the addressable service %q and its hosts; rename either", name, addressableName)
 }
 
 // checkAddressableSupported keeps an addressable service from the controllers of v0.4.1, which would give a dial any of its hosts.

@@ -40,7 +40,7 @@ func TestStreamVersionIsTheActiveRevision(t *testing.T) {
 		t.Error("the state before the activation is not of version 1")
 	}
 	f.apply(BuildActivation())
-	if f.loadFromStream(); f.ActiveRevision() != MaxRevision || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagic+"\x03")) {
+	if f.loadFromStream(); f.ActiveRevision() != MaxRevision || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagic+"\x04")) {
 		t.Error("the state after the activation is not of version 3")
 	}
 }

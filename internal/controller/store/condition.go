@@ -27,7 +27,7 @@ func (s *Snapshot) checkExpectedIndex(transaction *apiv1.Transaction, entryIndex
 
 // isConditionalKind reports whether the expected_index of transaction covers the objects of kind.
 func (s *Snapshot) isConditionalKind(transaction *apiv1.Transaction, kind apiv1.Kind) bool {
-	if !transaction.HasNarrowCondition || s.activeRevision < Revision3 {
+	if !transaction.HasNarrowCondition || s.activeRevision < Revision4 {
 		return kind != apiv1.Kind_KIND_TERMINATOR_RECORD
 	}
 	if kind == apiv1.Kind_KIND_IDENTITY {

@@ -23,7 +23,7 @@ func TestNarrowConditionCoversServicesPoliciesAndItsOwnIdentity(t *testing.T) {
 		{"device after the same device", &apiv1.Identity{Name: "added", Attributes: []string{"first"}}, device, true, true},
 		{"service after a service", &apiv1.Service{Name: "other"}, service, true, true},
 		{"device after a policy", newPolicy("other", apiv1.Action_ACTION_DIAL, selectAll(), selectAll()), device, true, true},
-		{"service after a device, before revision 3", device, service, false, true},
+		{"service after a device, before revision 4", device, service, false, true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			f := newWarehouse(t)

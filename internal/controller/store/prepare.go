@@ -41,13 +41,21 @@ func (s *Snapshot) hasPreparedPart(transaction *apiv1.Transaction) bool {
 // PrepareTransaction refuses or modifies a valid transaction before it enters the log. s must be current.
 // From Revision3 the log applies these rules instead, so that no concurrent write can come between a check and its effect.
 func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
+	if e := s.simulateDeletes(transaction); e != nil {
+		return e.preparePuts()
+	}
+	return nil
+}
+
+// simulateDeletes returns the state that the puts will find, and may modify the deletes. It returns
+// nil if Apply refuses transaction before the puts, so that the log keeps that refusal for a repeat of the request.
+func (s *Snapshot) simulateDeletes(transaction *apiv1.Transaction) *edit {
 	s.resolveTerminatorKinds(transaction.Deletes)
-	// e is the state that the puts will find.
 	e := &edit{Snapshot: s.advance(s.index), owner: persistent.NewOwner(), base: s, transaction: transaction, revision: max(MinRevision, s.ActiveRevision()), result: &apiv1.TransactionResult{}}
 	if cmp.Or(s.checkActor(transaction, MinRevision), e.applyDeletes()) != nil {
-		return nil //nolint:nilerr // Apply gives this refusal, and the log keeps it for a repeat of the request.
+		return nil
 	}
-	return e.preparePuts()
+	return e
 }
 
 // cloneIfPrepared returns a transaction that runTransaction may modify.

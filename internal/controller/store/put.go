@@ -66,9 +66,6 @@ func (e *edit) putObject(object *apiv1.Object) error {
 			return err
 		}
 	}
-	if err := e.checkNamedObjects(object); err != nil {
-		return err
-	}
 	name := ObjectName(object)
 	kind, body := UnwrapObject(object.CloneVT())
 	id, err := e.assignID(kind, name, body.GetId())
@@ -164,15 +161,20 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	if stored == nil {
 		stored = &apiv1.Identity{SelfEnrolled: e.revision >= revisionAuthorityHistory && hasExportedStaffForm(identity)}
 	}
-	if err := e.mergeIdentityOrigin(identity, stored); err != nil {
-		return err
+	// The holder of an enrollment key chooses its own name, and could take one that an administrator defines later.
+	gainsRights := !stored.GetAdmin() && identity.GetAdmin() || stored.Role == nil && identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED
+	if stored.Id != 0 && stored.GetSelfEnrolled() && stored.Staff == nil && gainsRights && len(identity.PublicKey) == 0 {
+		return newInvalid("an enrollment key created this identity; to make it an admin or give it a role, delete it first or give its public_key")
 	}
 	if identity.Staff != nil && stored.Staff != nil && !identity.Staff.EqualVT(stored.Staff) {
 		return newInvalid("staff cannot change from subject %q of provider %q; delete the identity first", stored.Staff.Subject, stored.Staff.Provider)
 	}
 	identity.Attributes = sortUnique(identity.Attributes)
 	identity.Admin, identity.Blocked = cmp.Or(identity.Admin, stored.Admin), cmp.Or(identity.Blocked, stored.Blocked)
-	identity.Staff = cmp.Or(identity.Staff, stored.Staff)
+	identity.Staff, identity.SelfEnrolled = cmp.Or(identity.Staff, stored.Staff), stored.SelfEnrolled
+	if e.revision >= Revision4 && stored.Staff == nil && stored.Id != 0 && len(identity.PublicKey) > 0 {
+		identity.SelfEnrolled = false
+	}
 	identity.Role, identity.MappedRole, identity.RecordedClaims = cmp.Or(identity.Role, stored.Role), stored.MappedRole, stored.RecordedClaims
 	identity.BlockedMs, identity.UnblockedMs, identity.BlockIds = stored.BlockedMs, stored.UnblockedMs, stored.BlockIds
 	if stored.GetBlocked() && !identity.GetBlocked() {
@@ -194,6 +196,9 @@ func (e *edit) mergeRouter(router *apiv1.Router) error {
 	stored := e.routers.rows.Get(router.Id)
 	if err := mergeRouterOrigin(router, stored); err != nil {
 		return err
+	}
+	if e.revision >= Revision4 && len(router.PublicKey) > 0 {
+		router.SelfEnrolled = false
 	}
 	router.Attributes = sortUnique(router.Attributes)
 	router.Draining = trueOrNil(router.GetDraining() || router.Draining == nil && stored.GetDraining())

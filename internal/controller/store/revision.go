@@ -4,6 +4,7 @@ import apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 
 // A revision is a set of rules that change the outcome of a transaction which an earlier release could log.
 // A command keeps its outcome when it is replayed, so Apply retains the rules of every revision.
+// That includes each refusal, and what Validate and ValidateObject accept. TestReleasedLogsKeepTheirOutcomes checks it.
 const (
 	// revisionTrackedAuthority records the creators of enrollment secrets and the times
 	// of blocks, extends blocks to a staff subject, and refuses an actor that unblocks itself.
@@ -13,12 +14,14 @@ const (
 	revisionAuthorityHistory = 2
 	// Revision3 makes every check that depends on the state in the log. docs/formats.md lists its other rules.
 	Revision3 = 3
+	// Revision4 adds checkNameClaims and has_narrow_condition, and lets a put that states the keys clear self_enrolled.
+	Revision4 = 4
 
 	// MinRevision is the least that every member can apply, and that of every command but an activation.
 	// A cluster whose state is older needs package conversion.
 	MinRevision = revisionAuthorityHistory
 	// MaxRevision is the greatest revision that this release can apply.
-	MaxRevision = Revision3
+	MaxRevision = Revision4
 )
 
 // ActiveRevision returns the least revision by which each later command is applied. It is 0 before the first activation.

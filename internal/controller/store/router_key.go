@@ -53,3 +53,12 @@ func (e *edit) redeemRouterKey(key *apiv1.EnrollmentKey, request *apiv1.Enroll) 
 		PublicKey: request.PublicKey, ExchangeKey: request.ExchangeKey,
 	})
 }
+
+// mergeRouterOrigin runs before a put inherits the stored keys. The holder of a key may have taken the name of a planned transit router.
+func mergeRouterOrigin(router, stored *apiv1.Router) error {
+	if stored.GetSelfEnrolled() && router.Transit && len(router.PublicKey) == 0 {
+		return apierror.New(apierror.Conflict, "an enrollment key created router %q, so making it a transit router requires its public_key and exchange_key: give those, or delete the router first", router.Name)
+	}
+	router.SelfEnrolled = stored.GetSelfEnrolled() && !router.Transit
+	return nil
+}

@@ -61,6 +61,7 @@ func TestSelfEnrolledRouterGainsNothingByName(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newWarehouse(t)
+			f.apply(BuildActivation())
 			f.apply(Put(newRouterKey()))
 			f.apply(newEnrollment("sites", "site-1", "a", 1))
 			if result := f.apply(Put(newRouter("site"))); result.UnchangedCount != 1 {

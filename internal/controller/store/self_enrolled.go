@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,73 +10,96 @@ import (
 )
 
 // The holder of an enrollment key chooses the name of its router or identity, and may take a planned one.
-// Invariant: from Revision3 on, such an object gains no attribute, role, policy or terminator by its name. A put that states its keys makes it an ordinary object.
+// Invariant: from Revision4 on, such an object gains no attribute, role, staff subject, policy or terminator by its name.
+// A put that states its keys makes it an ordinary object.
 
-// mergeRouterOrigin runs before a put inherits the stored keys.
-func mergeRouterOrigin(router, stored *apiv1.Router) error {
-	router.SelfEnrolled = stored.GetSelfEnrolled() && len(router.PublicKey) == 0
-	if !router.SelfEnrolled {
-		return nil
+// checkSelfEnrolledGains enforces the invariant. HostSettings may name such an identity, because they permit nothing.
+func (e *edit) checkSelfEnrolledGains() error {
+	adopted := map[objectID]bool{}
+	for _, object := range e.transaction.Puts {
+		if len(object.GetIdentity().GetPublicKey())+len(object.GetRouter().GetPublicKey()) > 0 {
+			kind := ObjectKind(object)
+			if id := e.findKeyCreatedID(kind, ObjectName(object)); id != 0 {
+				adopted[objectID{kind, id}] = true
+			}
+		}
 	}
-	if router.Transit {
-		return newSelfEnrolledError(apiv1.Kind_KIND_ROUTER, router.Name, "making it a transit router")
+	for _, object := range e.transaction.Puts {
+		if err := e.checkPutGains(object, adopted); err != nil {
+			return locateObjectError(err, object)
+		}
 	}
-	return checkNoAttributeAdded(apiv1.Kind_KIND_ROUTER, router.Name, router.Attributes, stored.Attributes)
+	return nil
 }
 
-// mergeIdentityOrigin runs before a put inherits the stored fields. The Id of stored is 0 for a new identity.
-func (e *edit) mergeIdentityOrigin(identity, stored *apiv1.Identity) error {
-	identity.SelfEnrolled = stored.SelfEnrolled
+// findKeyCreatedID returns the ID of the named identity or router if an enrollment key created it, and otherwise 0.
+func (s *Snapshot) findKeyCreatedID(kind apiv1.Kind, name string) uint32 {
+	if kind == apiv1.Kind_KIND_ROUTER {
+		if router := s.RouterByName(name); router.GetSelfEnrolled() {
+			return router.Id
+		}
+	} else if identity, _ := s.IdentityByName(name); identity.SelfEnrolled && identity.Staff == nil {
+		return uint32(identity.ID)
+	}
+	return 0
+}
+
+// checkPutGains reads earlier grants from e.base, because a prune may have deleted a policy or terminator that a put restores.
+func (e *edit) checkPutGains(object *apiv1.Object, adopted map[objectID]bool) error {
+	check := func(kind apiv1.Kind, name, operation string) error {
+		if id := e.findKeyCreatedID(kind, name); id != 0 && operation != "" && !adopted[objectID{kind, id}] {
+			return newSelfEnrolledError(kind, name, operation)
+		}
+		return nil
+	}
+	checkAddedNames := func(kind apiv1.Kind, names, sortedStoredNames []string) error {
+		for _, name := range names {
+			if _, isStored := slices.BinarySearch(sortedStoredNames, name); !isStored {
+				if err := check(kind, name, "naming it"); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	switch kind, body := UnwrapObject(object); body := body.(type) {
+	case *apiv1.Identity:
+		if id := e.findKeyCreatedID(kind, body.Name); id != 0 {
+			return check(kind, body.Name, describeIdentityGain(body, e.identities.findMessage(id)))
+		}
+	case *apiv1.Router:
+		return check(kind, body.Name, describeAttributeGain(body.Attributes, e.RouterByName(body.Name).GetAttributes()))
+	case *apiv1.Policy:
+		stored := e.base.policies.findByName(body.Name)
+		return cmp.Or(checkAddedNames(apiv1.Kind_KIND_IDENTITY, body.Identities.GetNames(), stored.GetIdentities().GetNames()),
+			checkAddedNames(apiv1.Kind_KIND_ROUTER, body.Routers.GetNames(), stored.GetRouters().GetNames()))
+	case *apiv1.Terminator:
+		if e.base.terminators.findByName(body.Name).GetRouter() != body.Router {
+			return check(apiv1.Kind_KIND_ROUTER, body.Router, "naming it")
+		}
+	}
+	return nil
+}
+
+// describeIdentityGain returns "" if put adds nothing to stored. mergeIdentity refuses a first role at every revision.
+func describeIdentityGain(put, stored *apiv1.Identity) string {
 	switch {
-	case stored.Id == 0 || !stored.SelfEnrolled || stored.Staff != nil:
-		return nil
-	case len(identity.PublicKey) > 0:
-		identity.SelfEnrolled = e.revision < Revision3
-		return nil
-	case !stored.GetAdmin() && identity.GetAdmin() || stored.Role == nil && identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED:
-		return newInvalid("an enrollment key created this identity; to make it an admin or give it a role, delete it first or give its public_key")
-	case e.revision < Revision3:
-		return nil
+	case put.Staff != nil:
+		return "making it a staff identity"
+	case stored.Role != nil && put.GetRole() != apiv1.Role_ROLE_UNSPECIFIED && put.GetRole() != stored.GetRole():
+		return "changing its role"
 	}
-	return checkNoAttributeAdded(apiv1.Kind_KIND_IDENTITY, identity.Name, identity.Attributes, stored.Attributes)
+	return describeAttributeGain(put.Attributes, stored.Attributes)
 }
 
-func checkNoAttributeAdded(kind apiv1.Kind, name string, attributes, storedAttributes []string) error {
+// describeAttributeGain returns "" if storedAttributes includes attributes.
+func describeAttributeGain(attributes, storedAttributes []string) string {
 	for _, attribute := range attributes {
 		if !slices.Contains(storedAttributes, attribute) {
-			return newSelfEnrolledError(kind, name, fmt.Sprintf("adding attribute %q", attribute))
+			return fmt.Sprintf("adding attribute %q", attribute)
 		}
 	}
-	return nil
-}
-
-// checkNamedObjects refuses a policy or a terminator that starts to name an object which an enrollment key created.
-// HostSettings may name one, because they permit nothing.
-func (e *edit) checkNamedObjects(object *apiv1.Object) error {
-	policy := object.GetPolicy()
-	routerNames := policy.GetRouters().GetNames()
-	if terminator := object.GetTerminator(); terminator != nil {
-		routerNames = []string{terminator.Router}
-	}
-	for _, name := range routerNames {
-		if e.RouterByName(name).GetSelfEnrolled() {
-			return newSelfEnrolledError(apiv1.Kind_KIND_ROUTER, name, "naming it")
-		}
-	}
-	if policy == nil || e.revision < Revision3 {
-		return nil
-	}
-	// storedNames is sorted, and may be from an earlier revision.
-	storedNames := e.policies.rows.Get(e.policies.findID(policy.Name)).GetIdentities().GetNames()
-	for _, name := range policy.GetIdentities().GetNames() {
-		if _, isStored := slices.BinarySearch(storedNames, name); isStored {
-			continue
-		}
-		if identity, _ := e.IdentityByName(name); identity.SelfEnrolled && identity.Staff == nil {
-			return newSelfEnrolledError(apiv1.Kind_KIND_IDENTITY, name, "naming it")
-		}
-	}
-	return nil
+	return ""
 }
 
 func newSelfEnrolledError(kind apiv1.Kind, name, operation string) error {

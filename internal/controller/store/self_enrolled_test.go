@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -15,7 +16,7 @@ func newNamedPolicy(names ...string) *apiv1.Policy {
 	return newPolicy("named", apiv1.Action_ACTION_DIAL, selectNames(names...), selectNames("wms"))
 }
 
-// newSelfEnrolledFixture returns a state before Revision3 in which a key has created the identities "planned" and "other".
+// newSelfEnrolledFixture returns a state before Revision4 in which a key has created the identities "planned" and "other".
 func newSelfEnrolledFixture(t *testing.T) *fixture {
 	f := newWarehouse(t)
 	f.apply(Put(&apiv1.EnrollmentKey{Name: "fleet", SecretHash: deriveKey("fleet"), ExpiryMs: testExpiryMs, Attributes: []string{"fleet"}}))
@@ -28,9 +29,14 @@ func TestSelfEnrolledIdentityGainsNothingByName(t *testing.T) {
 	for name, transaction := range map[string]*apiv1.Transaction{
 		"attribute": Put(newScannerIdentity("fleet", "payroll")),
 		"policy":    Put(newScannerIdentity("fleet"), newNamedPolicy("planned")),
+		"staff": Put(&apiv1.Identity{Name: "planned", Staff: &apiv1.Staff{Provider: "corp", Subject: "ada"}},
+			&apiv1.OidcProvider{Name: "corp", Issuer: "https://login.example", Audience: "holdfast"}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newSelfEnrolledFixture(t)
+			if err := f.CheckNameClaims(transaction); !errors.Is(err, apierror.Conflict) {
+				t.Errorf("the proposer's error = %v before the activation, expected CONFLICT", err)
+			}
 			f.apply(BuildActivation())
 			if result := f.apply(Put(newScannerIdentity("fleet"))); result.UnchangedCount != 1 {
 				t.Errorf("result = %v for the exported form, expected no change", result)
@@ -56,6 +62,32 @@ func TestSelfEnrolledIdentityKeepsGrantsOfEarlierRevision(t *testing.T) {
 	}
 	f.expectRefusal(Put(newNamedPolicy("planned", "other")), apierror.Conflict, `identity "other"`)
 	f.apply(Put(newScannerIdentity("fleet"), &apiv1.HostSettings{Service: "wms", Host: "other", Disabled: true}))
+}
+
+func TestPruneKeepsNameInPolicyWhoseServiceIsRenamed(t *testing.T) {
+	f := newSelfEnrolledFixture(t)
+	f.apply(Put(newNamedPolicy("planned")))
+	f.apply(BuildActivation())
+	manifest := Put(&apiv1.Service{Name: "renamed"}, newPolicy("named", dial, selectNames("planned"), selectNames("renamed")))
+	manifest.Prune = true
+	f.apply(manifest)
+}
+
+func TestObjectsOfRevision3RemainWritable(t *testing.T) {
+	f := newWarehouse(t)
+	f.apply(&apiv1.Transaction{Revision: Revision3})
+	f.apply(Put(newRouterKey()))
+	f.apply(newEnrollment("sites", "site-1", "a", 1))
+	manifest := Put(&apiv1.Router{Name: "site-1", Attributes: []string{"datacenter"}}, newPolicy("named", useRouter, selectAll(), selectNames("site-1")),
+		&apiv1.Terminator{Name: "database", Service: "wms", Router: "site-1", Target: "10.0.0.1:5432"},
+		&apiv1.Service{Name: "Printers", Addressable: true}, &apiv1.Service{Name: "ssh", Addressable: true}, &apiv1.Service{Name: "east.ssh"})
+	f.apply(manifest)
+	f.loadFromStream()
+	f.apply(BuildActivation())
+	if result := f.apply(manifest); int(result.UnchangedCount) != len(manifest.Puts) {
+		t.Errorf("result = %v for the same manifest, expected no change", result)
+	}
+	f.apply(Put(&apiv1.Service{Name: "labels", Addressable: true}))
 }
 
 func TestPutWithKeyIsNotOmittedForSelfEnrolledIdentity(t *testing.T) {

@@ -87,6 +87,9 @@ func (s *Snapshot) preview(transaction *apiv1.Transaction) (*Snapshot, *apiv1.Tr
 		return nil, nil, err
 	}
 	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, s.cloneIfPrepared(transaction), MinRevision)
+	if err == nil {
+		err = s.CheckNameClaims(transaction)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -121,9 +124,8 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	e := &edit{Snapshot: base.advance(index), owner: owner, base: base, transaction: transaction, revision: revision, result: &apiv1.TransactionResult{}}
 	e.activateRevision()
 	for _, step := range []func() error{
-		e.prepareAndDelete, e.applyPuts, e.applyUpdates, e.checkEnrollments, e.updateAuthorityHistory, e.extendBlocksToSubjects,
-		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAddressableServices, e.checkAddressableSubdomains,
-		e.checkPlacement, e.checkAssertions,
+		e.prepareAndDelete, e.checkNameClaimsInLog, e.applyPuts, e.applyUpdates, e.checkEnrollments, e.updateAuthorityHistory, e.extendBlocksToSubjects,
+		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAddressableServices, e.checkPlacement, e.checkAssertions,
 	} {
 		if err := step(); err != nil {
 			return nil, err

@@ -103,7 +103,7 @@ func validateBody(body Body) error {
 	case *apiv1.Service:
 		return cmp.Or(ValidateName("name", body.Name), validateAttributes(body.Attributes),
 			validateRangeList("address", body.Addresses), validateRangeList("port", body.Ports), validateResumeTimeout(body.ResumeTimeoutMs),
-			validateAddressable(body))
+			requireCondition(!body.Addressable || len(body.Addresses) == 0, "an addressable service takes no addresses: its hosts are HOST.SERVICE.holdfast.internal"))
 	case *apiv1.Policy:
 		return cmp.Or(ValidateName("name", body.Name), validateGrant(body))
 	case *apiv1.Router:
