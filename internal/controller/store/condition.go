@@ -35,7 +35,8 @@ func (s *Snapshot) isConditionalKind(transaction *apiv1.Transaction, kind apiv1.
 			return object.GetIdentity() != nil && s.identities.findID(object.GetIdentity().Name) != 0
 		})
 	}
-	return kind == apiv1.Kind_KIND_SERVICE || kind == apiv1.Kind_KIND_POLICY
+	// These are the other kinds that the effect of an edit of a service, a policy or a device depends on.
+	return slices.Contains([]apiv1.Kind{apiv1.Kind_KIND_SERVICE, apiv1.Kind_KIND_POLICY, apiv1.Kind_KIND_ROUTER, apiv1.Kind_KIND_TERMINATOR, apiv1.Kind_KIND_HOST_SETTINGS}, kind)
 }
 
 // RestateCondition judges the expected_index of transaction for the proposer, whose state s must be current. It returns CONFLICT, or a later

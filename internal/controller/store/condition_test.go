@@ -10,7 +10,7 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-func TestNarrowConditionCoversServicesPoliciesAndItsOwnIdentity(t *testing.T) {
+func TestNarrowConditionExemptsOnlyOtherIdentities(t *testing.T) {
 	service, device := &apiv1.Service{Name: "edited"}, &apiv1.Identity{Name: "added"}
 	for _, testCase := range []struct {
 		name                      string
@@ -18,7 +18,9 @@ func TestNarrowConditionCoversServicesPoliciesAndItsOwnIdentity(t *testing.T) {
 		isActivated, isConflicted bool
 	}{
 		{"service after a device", device, service, true, false},
-		{"service after a router", &apiv1.Router{Name: "added", Region: "east"}, service, true, false},
+		{"service after a router", &apiv1.Router{Name: "added", Region: "east"}, service, true, true},
+		{"service after a terminator", &apiv1.Terminator{Name: "added", Service: "wms", Router: "edge", Target: "10.0.0.1:80"}, service, true, true},
+		{"service after host settings", &apiv1.HostSettings{Service: "wms", Host: "scanner", Cost: 1}, service, true, true},
 		{"device after another device", &apiv1.Identity{Name: "other"}, device, true, false},
 		{"device after the same device", &apiv1.Identity{Name: "added", Attributes: []string{"first"}}, device, true, true},
 		{"service after a service", &apiv1.Service{Name: "other"}, service, true, true},

@@ -2759,8 +2759,8 @@ type Transaction struct {
 	Prune bool `protobuf:"varint,5,opt,name=prune,proto3" json:"prune,omitempty"`
 	// If nonzero, CONFLICT if any object other than a TerminatorRecord changed at a greater index.
 	ExpectedIndex uint64 `protobuf:"varint,6,opt,name=expected_index,json=expectedIndex,proto3" json:"expected_index,omitempty"`
-	// Limits expected_index to services and policies, so that enrollments cause no CONFLICT. It still
-	// covers identities if a put names one that exists. It has no effect before revision 3.
+	// Limits expected_index to services, policies, routers, terminators and host settings, so that devices that enroll
+	// cause no CONFLICT. It still covers identities if a put names one that exists. It has no effect before revision 4.
 	HasNarrowCondition bool `protobuf:"varint,15,opt,name=has_narrow_condition,json=hasNarrowCondition,proto3" json:"has_narrow_condition,omitempty"`
 	// Cluster time, against which enrollment tokens expire. In a replicated
 	// command the log entry's time replaces it.

@@ -5,7 +5,7 @@
 //   unknown  with requestID and error: the edit may have applied, or may still apply
 import { fetchData } from "./request.js";
 
-// maxAttemptCount bounds the attempts while writes of other services and policies keep intervening.
+// maxAttemptCount bounds the attempts while other writes keep intervening.
 const maxAttemptCount = 5;
 
 export const fetchPreview = (edit) => fetchData("preview", { edit }, "POST");
@@ -15,7 +15,7 @@ export const isOutcomeUnknown = (error) => error.code === "OUTCOME_UNKNOWN" || e
 const hasSameEffect = (first, second) => !second.isIncomplete && JSON.stringify({ ...first, index: 0 }) === JSON.stringify({ ...second, index: 0 });
 
 // applyEdit commits edit only if its preview equals reviewed. Enrollments may never pause, so once an attempt has had a conflict,
-// here or before this review (isRepeatedReview), only a later change of a service or a policy causes another.
+// here or before this review (isRepeatedReview), no change of another identity causes another.
 export async function applyEdit(edit, reviewed, isRepeatedReview) {
   for (let preview = reviewed, attemptCount = 1; ; attemptCount++) {
     const requestID = crypto.randomUUID();
