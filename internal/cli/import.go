@@ -59,6 +59,9 @@ func (a *application) importIdentities(ctx context.Context, api *apiclient.Clien
 		progressbar.OptionSetWriter(a.stderr), progressbar.OptionSetDescription("Importing"),
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(),
 		progressbar.OptionSetVisibility(isFile && term.IsTerminal(int(stderrFile.Fd()))))
+	if err := checkLaterBatches(ctx, api, identities); err != nil {
+		return fmt.Errorf("%w\nno row was imported", err)
+	}
 	var report writeReport
 	importedCount := 0
 	for batch := range slices.Chunk(identities, importBatchSize) {
@@ -70,13 +73,27 @@ func (a *application) importIdentities(ctx context.Context, api *apiclient.Clien
 		response, err := applyWithRetries(ctx, api, &apiv1.Transaction{Puts: batch}, retryDeadline)
 		if err != nil {
 			_ = bar.Clear()
-			return fmt.Errorf("%w\n%d of %d rows are confirmed; run the same command again to finish", err, importedCount, len(identities))
+			advice := "run the same command again to finish"
+			if errors.Is(err, apierror.Conflict) || errors.Is(err, apierror.InvalidArgument) {
+				advice = "correct the cause, and then " + advice
+			}
+			return fmt.Errorf("%w\n%d of %d rows are confirmed; %s", err, importedCount, len(identities), advice)
 		}
 		report.addResponse(response)
 		importedCount += len(batch)
 		_ = bar.Add(len(batch))
 	}
 	return a.printWriteReport(report)
+}
+
+// checkLaterBatches returns the refusal of the first batch that the cluster would refuse after an earlier one has committed.
+func checkLaterBatches(ctx context.Context, api *apiclient.Client, identities []*apiv1.Object) error {
+	for batch := range slices.Chunk(identities[min(importBatchSize, len(identities)):], importBatchSize) {
+		if _, err := api.Apply(ctx, &apiv1.ApplyRequest{DryRun: true, Transaction: &apiv1.Transaction{Puts: batch}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // applyWithRetries repeats transient failures under one request ID until deadline.

@@ -120,8 +120,11 @@ func TestImportValidatesFirstAndResumes(t *testing.T) {
 	importRows := func(rows ...string) commandResult {
 		return c.runAsAdmin("import", "-f", c.writeFile("*.csv", strings.Join(rows, "")))
 	}
+	token := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--key", "fleet")).Token
+	runHoldfast(t, "enroll", "--token", token, "--name", "planned", "--out", c.resolveIdentity("planned")).requireExit(0)
 	initialCount := len(c.listItems("identities"))
 
+	importRows(append(slices.Clone(rows), "planned,payroll\r\n")...).requireExit(exitFailure).requireOutput(fmt.Sprintf(".csv:%d", rowCount+2))
 	importRows(append(slices.Clone(rows), ",nameless\r\n")...).requireExit(exitInvalidArgument).requireOutput(fmt.Sprintf(".csv:%d", rowCount+2))
 	if count := len(c.listItems("identities", "--linearizable")); count != initialCount {
 		t.Fatalf("identity count = %d after a rejected import, expected %d", count, initialCount)
