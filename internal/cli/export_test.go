@@ -53,3 +53,26 @@ func TestPruneRefusesEveryPrefixOfExport(t *testing.T) {
 		}
 	}
 }
+
+func TestPruneRefusesTruncatedExportWithoutItsFirstLine(t *testing.T) {
+	f := &fakeController{}
+	f.startServer(t)
+	output, _ := f.runUntilOutput("# index 4\n", "export")
+	export := strings.Replace(output, "# index 4\n", "", 1)
+	_, documents, _ := strings.Cut(export, "\n")
+	isSent := func(content string, flags ...string) bool {
+		var output bytes.Buffer
+		Run(append([]string{"apply", "-f", "-", "--identity", f.identityFile}, flags...), strings.NewReader(content), &output, &output)
+		return !strings.Contains(output.String(), "INVALID_ARGUMENT: standard input:")
+	}
+	for _, edited := range []string{documents, "# reviewed: " + export, "  " + export} {
+		for length := range len(edited) - len("\n") {
+			if isSent(edited[:length], "--prune") {
+				t.Fatalf("apply --prune sent %q, expected a refusal", edited[:length])
+			}
+		}
+		if excerpt := edited[:strings.LastIndex(edited, "---")]; !isSent(edited, "--prune") || !isSent(excerpt) {
+			t.Errorf("apply refused %q with --prune, or %q without it", edited, excerpt)
+		}
+	}
+}

@@ -98,6 +98,9 @@ func (a *application) addManifestFile(merged *apiv1.Transaction, path string) er
 		return err
 	}
 	transaction, err := manifest.Parse(describeInput(path), content)
+	if err == nil && merged.Prune {
+		err = manifest.CheckPrunable(describeInput(path), content)
+	}
 	if err != nil {
 		return err
 	}

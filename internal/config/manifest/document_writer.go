@@ -9,11 +9,13 @@ import (
 )
 
 // Most prefixes of a YAML stream are valid YAML, so two comment lines delimit an export.
-// No other line of it starts with either marker, because a value's line breaks are escaped.
+// An edit may remove the first, so each document also has documentMarker.
+// No other line of it starts with a marker, because a value's line breaks are escaped.
 const (
-	beginMarker = "# BEGIN holdfast export v1"
-	endMarker   = "# END holdfast export v1"
-	beginLine   = beginMarker + ". Keep the END line below, without which this file is refused as truncated.\n"
+	beginMarker    = "# BEGIN holdfast export v1"
+	endMarker      = "# END holdfast export v1"
+	documentMarker = "# exported"
+	beginLine      = beginMarker + ". Keep the END line below, without which this file is refused as truncated.\n"
 )
 
 // DocumentWriter writes an export as YAML. Parse refuses its output until Close has succeeded.
@@ -30,7 +32,7 @@ func (w *DocumentWriter) WriteObjects(objects []*apiv1.Object) error {
 		}
 		w.hasStarted = true
 	}
-	return writeDocuments(w.Writer, objects)
+	return writeDocuments(w.Writer, "---\n"+documentMarker+"\n", objects)
 }
 
 // Close marks the export as complete.
@@ -59,4 +61,27 @@ func checkExportComplete(file *textfile.File) error {
 		return nil
 	}
 	return file.NewError(beginLineNumber, "the export is truncated: it lacks its last line, %q; export again, or delete line %d if you have shortened the file on purpose", endMarker, beginLineNumber)
+}
+
+// CheckPrunable refuses a file that Parse accepts, if it may be the rest of a truncated export whose beginMarker an edit has removed or moved.
+// Without a prune such a file is allowed, because it may be an excerpt.
+func CheckPrunable(fileName string, data []byte) error {
+	file, err := decodeText(fileName, data, MaxManifestSize)
+	if err != nil {
+		return err
+	}
+	line, markerLineNumber := 0, 0
+	for text := range bytes.Lines(file.Text) {
+		line++
+		if text = bytes.TrimSpace(text); bytes.HasPrefix(text, []byte(endMarker)) {
+			markerLineNumber = 0
+		} else if string(text) == documentMarker {
+			markerLineNumber = line
+		}
+	}
+	if markerLineNumber == 0 {
+		return nil
+	}
+	return file.NewError(markerLineNumber, "this document is from an export, and no line %q follows, so the file may be truncated; "+
+		"before --prune, export again, or append that line if the file is complete", endMarker)
 }

@@ -59,7 +59,7 @@ func TestEditedExportIsAccepted(t *testing.T) {
 		"trailing spaces":       {strings.ReplaceAll(export, "\n", " \n"), 0},
 		"appended document":     {export + document, 1},
 		"prepended document":    {document + export, 1},
-		"deleted document":      {strings.Replace(export, "---\nkind: Service\nname: wms\n", "", 1), -1},
+		"deleted document":      {strings.Replace(export, "---\n# exported\nkind: Service\nname: wms\n", "", 1), -1},
 		"deleted first line":    {strings.Join(lines[1:], ""), 0},
 		"deleted both comments": {strings.Join(lines[1:len(lines)-2], ""), 0},
 	} {

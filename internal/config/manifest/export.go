@@ -36,12 +36,12 @@ func isAmbiguous(text string) bool {
 
 // writeDocuments writes the objects that a Selection has chosen as YAML documents that Parse accepts.
 // Each starts with "---", so the outputs of several calls may be concatenated.
-func writeDocuments(writer io.Writer, objects []*apiv1.Object) error {
+func writeDocuments(writer io.Writer, separator string, objects []*apiv1.Object) error {
 	texts, err := encodeInParallel(objects, func(document *yaml.Node) ([]byte, error) {
-		if text, isPlain := appendPlainDocument([]byte("---\n"), document); isPlain {
+		if text, isPlain := appendPlainDocument([]byte(separator), document); isPlain {
 			return text, nil
 		}
-		text := bytes.NewBufferString("---\n")
+		text := bytes.NewBufferString(separator)
 		err := writeYAML(text, document)
 		return text.Bytes(), err
 	})

@@ -14,7 +14,7 @@ import (
 )
 
 func exportYAML(writer io.Writer, objects []*apiv1.Object) error {
-	return writeDocuments(writer, omitProviderClaims(objects, findNamedIdentities(objects)))
+	return writeDocuments(writer, "---\n", omitProviderClaims(objects, findNamedIdentities(objects)))
 }
 
 func exportValues(objects []*apiv1.Object) ([]json.RawMessage, error) {
