@@ -12,6 +12,8 @@
 
 **Failed attempts:** The first version let changes commit alone only if every learner had lost its disk. With one standby dead and the other emptied, nothing ever committed. The second exempted only changes of membership, and seed 98 showed a restarted leader that could not commit the first entry of its term, and so proposed none.
 
+**Found by the new seeds:** In seeds 1 and 871 of `TestSeedsWithASoleVoter`, the voter had an old disk that no counter exposed, and its standby had compacted the missing entries. It waited for ever, and status suggested `trust-disk`. A sole voter that learns of committed entries beyond its log, and cannot copy them, now gives up its vote, so that a recovery is permitted.
+
 **Cost:** A write at a sole voter waits for a standby's sync. If all standbys are lost for good, writes need a forced recovery.
 
 **Tests:** `sole_voter_test.go` in the consensus simulation, and the checker "P1 second disk" of every seed.

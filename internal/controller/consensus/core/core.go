@@ -217,6 +217,7 @@ func (c *Core) Tick() {
 	c.verifyDisk()
 	c.tickRaft()
 	c.requestLogCopy()
+	c.checkSoleVoterLog()
 	c.tickTime()
 	c.checkMissedTime()
 	c.confirmMissedTime()

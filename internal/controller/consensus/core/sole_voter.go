@@ -85,3 +85,12 @@ func (c *Core) acknowledgeOwnAppend() {
 	// Raft ignores the response once its term has ended.
 	_ = c.raft.Step(&raftpb.Message{Type: own.Type, From: own.From, To: own.To, Term: own.Term, Index: &index})
 }
+
+// checkSoleVoterLog gives up the Raft ID of a sole voter whose log lacks committed entries that no peer can supply.
+// It has stored every such entry, so its disk is an old copy, and only a forced recovery can help.
+func (c *Core) checkSoleVoterLog() {
+	if c.witness.verified && c.history.getTail().index > c.log.getLastIndex() && c.isSoleVoter() && c.isAwaitingWitness() {
+		c.witness.isRolledBack = true
+		c.discardIdentity("it is the only voter, and a peer holds committed entries that this disk lacks")
+	}
+}

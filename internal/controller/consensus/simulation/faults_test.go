@@ -169,7 +169,7 @@ func (w *world) canDegrade(target *machine) bool {
 			count++
 		}
 	}
-	return w.recovery == nil && count <= len(w.machines)/2 && (!w.profile.placesVoters || w.keepsVoterDisks(target))
+	return w.recovery == nil && count <= len(w.machines)/2 && (!w.profile.placesVoters || w.profile.losesVoterDisks || w.keepsVoterDisks(target))
 }
 
 func (w *world) wipeDisk(target *machine, duration time.Duration) {

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// resumeTimeout covers an election, and the copy of a large entry that a thin line has held back.
-	resumeTimeout = 30 * time.Second
+	// resumeTimeout covers an election or a rejoin.
+	resumeTimeout = 10 * time.Second
+	// transferDuration is how long a large entry takes on a thin line.
+	transferDuration = 12 * time.Second
 	// recoveryCommandTimeout is the timeout of a recovery, and its wait for a leader to step down.
 	recoveryCommandTimeout = 16 * time.Second
 )
@@ -96,7 +98,7 @@ func (w *world) damageLinks() {
 		w.cutForGood(func(_, to *machine) bool { return to == first })
 	default:
 		w.recordFault("thin line", first, maxRunTime)
-		w.network.lines[first.id].bytesPerSecond = largeCommandSize / 12
+		w.network.lines[first.id].bytesPerSecond = largeCommandSize / int(transferDuration/time.Second)
 		if leader := w.findLeader(); leader != nil {
 			w.submitLargeWrite(leader)
 		}
@@ -104,13 +106,18 @@ func (w *world) damageLinks() {
 	w.advance(6*time.Second + w.drawDuration(10*time.Second))
 }
 
+// getResumeTimeout adds the time for three copies of each large entry: from the first leader, by catch-up, and from the next leader.
+func (w *world) getResumeTimeout() time.Duration {
+	return resumeTimeout + time.Duration(3*w.counts["thin line"])*transferDuration
+}
+
 // checkWritesResume requires writes if a majority of the voters is connected. With one voter in each region, it also requires them if the
 // controllers of all regions but one are connected, whoever votes.
 func (w *world) checkWritesResume(lostRegion string) {
 	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.region == lostRegion })
 	if w.advance(3 * time.Second); w.hasConnectedMajority(w.listVoters()) || w.profile.startsPerRegion && w.isConnected(others...) {
-		if w.counts["connected majority"]++; !w.waitForWrite(resumeTimeout) {
-			w.reportViolation("liveness of writes", "no write within %s", resumeTimeout)
+		if w.counts["connected majority"]++; !w.waitForWrite(w.getResumeTimeout()) {
+			w.reportViolation("liveness of writes", "no write within %s", w.getResumeTimeout())
 		}
 	}
 }
@@ -139,9 +146,9 @@ func (w *world) checkRejoin() {
 		return
 	}
 	w.wipeDisk(target, 0)
-	w.advance(resumeTimeout)
+	w.advance(w.getResumeTimeout())
 	if w.counts["rejoin beside a damaged link"]++; w.findLeader() == leader && !target.process.readLease().Quorum {
-		w.reportViolation("liveness of a rejoin", "controller %d has no lease %s after its start", target.id, resumeTimeout)
+		w.reportViolation("liveness of a rejoin", "controller %d has no lease %s after its start", target.id, w.getResumeTimeout())
 	}
 }
 

@@ -24,6 +24,30 @@ func startSoleVoter(t *testing.T) (w *world, voter *machine, standbys []*machine
 	return w, voter, standbys
 }
 
+// One region has every controller, so a recovery leaves a sole voter for good. Any one disk may be lost, also that voter's.
+func TestSeedsWithASoleVoter(t *testing.T) {
+	createWorld := func(seed uint64, trace func(string)) *world {
+		w := newWorld(seed, trace)
+		w.createMachines([]string{"east", "east", "east"})
+		w.profile.placesVoters, w.profile.startsPerRegion, w.profile.losesVoterDisks = true, true, true
+		w.profile.growsFromOne, w.profile.changesMembership = false, false
+		w.script = func() {
+			w.advance(3 * time.Second)
+			w.runRecovery(w.machines[:1])
+			w.advance(8 * time.Second)
+			w.checkLiveness()
+			w.repeat(w.profile.requestInterval, w.submitRandomRequest)
+			w.repeat(w.profile.faultInterval, w.injectFault)
+			w.faulty = true
+			w.advance(faultPhaseDuration)
+			w.faulty = false
+			w.checkLiveness()
+		}
+		return w
+	}
+	runSeeds(t, createWorld, []string{"write with standbys", "old disk", "empty disk", "recovery after lost voters"})
+}
+
 func TestSoleVoterCommitsNothingOnOneDisk(t *testing.T) {
 	for name, injectFault := range map[string]func(w *world, standby *machine){
 		"crash":        func(_ *world, standby *machine) { standby.crash() },

@@ -53,6 +53,8 @@ type profile struct {
 	placesVoters, startsPerRegion bool
 	// changesPlacement switches the placement, and the region of a controller.
 	changesPlacement bool
+	// losesVoterDisks lets the disk of a voter be lost although quorum needs it.
+	losesVoterDisks bool
 }
 
 // violation ends a run. It travels as a panic, because checkers run inside the core's callbacks.
