@@ -3,6 +3,7 @@ package feed
 import (
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
@@ -13,11 +14,49 @@ import (
 // maxCorrectionCount keeps the records of one message within protocol.MaxSegmentSize.
 const maxCorrectionCount = 64
 
+// undoneGains names the identities whose tokens may have an attribute that only a replaced history has given them.
+type undoneGains struct {
+	// index is that of the replica after the replacement, or 0.
+	index      uint64
+	identities idRanges
+	expiresAt  clock.Instant
+}
+
+// recordUndoneGains precedes the replacement of r by the state at index, whose history has the changes up to commonIndex.
+func (r *Replica) recordUndoneGains(now clock.Instant, index, commonIndex uint64) {
+	if r.head == nil {
+		return
+	}
+	identities := slices.Clone(r.undone.identities)
+	for _, change := range r.changes.queue {
+		if change.Index > commonIndex && (change.IsOpaque || len(change.AddedAttributes) > 0) {
+			identities = append(identities, change.members...)
+		}
+	}
+	if commonIndex == 0 || commonIndex < r.changes.horizon || !protocol.IsInEarlierEpoch(r.Index(), index) {
+		identities = everyID
+	}
+	r.undone = undoneGains{index: index, identities: slices.Clone(identities).cover(maxLossRanges), expiresAt: now.Add(changeRetention)}
+}
+
+// MayHaveUndoneGain reports whether a valid token of id may have an attribute that a restore or a recovery has undone.
+func (r *Replica) MayHaveUndoneGain(id ids.Identity) bool {
+	return r.undone.identities.contains(uint32(id))
+}
+
+// FindAttributeWithdrawal is FindAttributeLoss that also counts the gains which a restore or a recovery may have undone.
+// That may be every identity, so it should cause no request to a controller.
+func (r *Replica) FindAttributeWithdrawal(id ids.Identity) uint64 {
+	if r.MayHaveUndoneGain(id) {
+		return max(r.undone.index, r.FindAttributeLoss(id))
+	}
+	return r.FindAttributeLoss(id)
+}
+
 // FindAttributeLoss returns the last index at which id may have lost an attribute that a valid token has, or 0.
-// A history that has replaced another counts as a loss of every identity.
 func (r *Replica) FindAttributeLoss(id ids.Identity) uint64 {
 	if r.changes.attributeLossIndex <= r.changes.horizon {
-		return r.resetIndex
+		return 0
 	}
 	var lossIndex, scannedIndex uint64
 	known := r.known.findIdentity(uint32(id))
@@ -34,7 +73,7 @@ func (r *Replica) FindAttributeLoss(id ids.Identity) uint64 {
 		known.attributeLossIndex, known.scannedIndex = lossIndex, r.Index()
 	}
 	if lossIndex <= r.changes.horizon {
-		return r.resetIndex
+		return 0
 	}
 	return lossIndex
 }

@@ -31,9 +31,7 @@ type Replica struct {
 	isDiverged bool
 	// divergenceIndex is the index at which the records of another history last replaced those of r, or 0.
 	divergenceIndex uint64
-	// resetIndex is the index at which a history that may have undone changes last replaced that of r. It is 0 from resetExpiresAt on.
-	resetIndex     uint64
-	resetExpiresAt clock.Instant
+	undone          undoneGains
 }
 
 // Index returns the log index of the state that r equals, or 0.
@@ -149,10 +147,8 @@ func (r *Replica) commitTransfer(now clock.Instant, finished *transfer) {
 		r.known = knownIdentities{}
 	}
 	if finished.isReset {
+		r.recordUndoneGains(now, head.Index, heldIndex)
 		r.changes, heldIndex = identityChanges{}, 0
-		if r.head != nil {
-			r.resetIndex, r.resetExpiresAt = head.Index, now.Add(changeRetention)
-		}
 	}
 	if finished.identityHorizon > heldIndex {
 		r.changes.horizon = finished.identityHorizon
@@ -197,8 +193,8 @@ func (r *Replica) continueHead(next *wirev1.FeedHead) *wirev1.FeedHead {
 func (r *Replica) RemoveExpired(now clock.Instant) {
 	r.changes.removeExpired(now)
 	r.known.removeExpired(now)
-	if now >= r.resetExpiresAt {
-		r.resetIndex = 0
+	if now >= r.undone.expiresAt {
+		r.undone = undoneGains{}
 	}
 }
 

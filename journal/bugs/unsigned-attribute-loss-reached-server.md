@@ -6,6 +6,8 @@
 
 **Cause.** Only a controller's statement removed an attribute. The survivor could not sign one. A restored controller saw no need, because the token's index was above its last known loss.
 
-**Fix.** A router [withholds](../withdrawals-as-state.md) what its replica knows to be lost. A replica that another history replaces counts that as a loss of every identity, and a controller counts the start of an epoch as an unlisted loss, for hosts of earlier releases.
+**Fix.** A router [withholds](../withdrawals-as-state.md) what its replica knows to be lost. An ingress compares each token with the record from the new history, and asks for a statement if they differ, which hosts of earlier releases need.
 
 **Tests.** `TestRouterWithholdsAttributeThatNoControllerCanSign` and `TestRestoreWithdrawsAttributeThatBackupLacks`.
+
+**Failed attempt.** The first fix counted any replaced history as a loss of every identity. A forced recovery that undid one write would have made controllers sign, and hosts verify, a statement for every device. `TestRecoveryThatUndoesNoGainSendsNoAttributes` guards against that.

@@ -135,8 +135,9 @@ func (a *Authority) SignMissedAttributes(state *State, id ids.Identity, router R
 }
 
 // SignLostAttributes returns the identity's statement if it may ever have lost an attribute, and otherwise nil.
+// A new cluster epoch may have undone a gain.
 func (a *Authority) SignLostAttributes(state *State, id ids.Identity) []byte {
-	return a.signLoss(state, id, max(state.Snapshot.AttributeLossIndex(id), state.Snapshot.UnlistedLossIndex()))
+	return a.signLoss(state, id, max(state.Snapshot.AttributeLossIndex(id), state.Snapshot.UnlistedLossIndex(), state.Snapshot.EpochStartIndex()))
 }
 
 func (a *Authority) signLoss(state *State, id ids.Identity, lossIndex uint64) []byte {

@@ -221,8 +221,8 @@ func (s *Snapshot) AttributeLossIndex(id ids.Identity) uint64 {
 	return s.history.attributeLosses.Get(uint32(id))
 }
 
-// UnlistedLossIndex returns the last index of a loss that AttributeLossIndex may lack, or 0. A new cluster epoch may have undone a gain.
-func (s *Snapshot) UnlistedLossIndex() uint64 { return max(s.history.loadedIndex, s.EpochStartIndex()) }
+// UnlistedLossIndex returns the last index of a loss that AttributeLossIndex may lack, or 0.
+func (s *Snapshot) UnlistedLossIndex() uint64 { return s.history.loadedIndex }
 
 // recordIdentityLosses updates attributeLosses, and adds the identities that may have lost a permission to entry.
 func (e *edit) recordIdentityLosses(entry *historyEntry) {

@@ -64,7 +64,7 @@ type access struct {
 	isFetchingProofs bool
 	// requestsAttributes says that no controller has answered the host's last AttributeRequest.
 	requestsAttributes bool
-	// announcedLossIndex is the FindAttributeLoss that the host was last told of.
+	// announcedLossIndex is the FindAttributeWithdrawal that the host was last told of.
 	announcedLossIndex uint64
 	// audited is from the audits that the replica could not judge, for lack of the client's record.
 	audited protocol.HeldAttributes

@@ -27,14 +27,14 @@ func (e *Egress) sendAttributes(entry *access, sequence uint64) (isSent bool) {
 }
 
 func (e *Egress) precedeOpen(entry *access, sequence uint64) {
-	if e.pool.Feed.FindAttributeLoss(entry.identity) != 0 {
+	if e.pool.Feed.FindAttributeWithdrawal(entry.identity) != 0 {
 		e.sendAttributes(entry, sequence)
 	}
 }
 
 // announceAttributeLoss sends each loss once for the streams that are open.
 func (e *Egress) announceAttributeLoss(entry *access) {
-	if index := e.pool.Feed.FindAttributeLoss(entry.identity); index > entry.announcedLossIndex && e.sendAttributes(entry, 0) {
+	if index := e.pool.Feed.FindAttributeWithdrawal(entry.identity); index > entry.announcedLossIndex && e.sendAttributes(entry, 0) {
 		entry.announcedLossIndex = index
 	}
 }
@@ -63,6 +63,7 @@ func (e *Egress) judgeAuditedAttributes(entry *access) {
 		e.sendAttributes(entry, 0)
 	}
 	entry.audited = protocol.HeldAttributes{}
+	e.announceAttributeLoss(entry)
 }
 
 // requestStatement has a controller sign the client's attributes, which recordVerdict passes on.

@@ -39,6 +39,10 @@ func (c *Client) recordAttributeLoss(now clock.Instant) {
 	if lossIndex > shared.attributeLossIndex {
 		shared.attributeLossIndex, shared.lossExpiresAt = lossIndex, now.Add(protocol.KeySetLifetime)
 		shared.discardAnnouncements()
+		// A controller lists no loss for a gain that a new cluster epoch has undone.
+		if shared.requestsStatement = protocol.IsInEarlierEpoch(lossIndex, replica.Index()); shared.requestsStatement {
+			c.ingress.identityChecks.Add(c, now)
+		}
 	}
 }
 
@@ -52,6 +56,7 @@ func (c *Client) storeAttributeStatement(now clock.Instant, index uint64, encode
 		if !bytes.Equal(encoded, shared.attributeStatement) {
 			shared.discardAnnouncements()
 		}
+		shared.requestsStatement = false
 		shared.attributeStatement, shared.attributeIndex, shared.attributeExpiresAt = encoded, index, now.Add(protocol.KeySetLifetime)
 	}
 	for _, client := range shared.clients {
@@ -66,7 +71,7 @@ func (s *identityState) hasRecentLoss(now clock.Instant) bool {
 
 // newAttributeMessage returns nil unless the identity has a recent loss that the ingress can describe.
 func (c *Client) newAttributeMessage(now clock.Instant) *wirev1.CircuitMessage {
-	if !c.shared.hasRecentLoss(now) {
+	if !c.shared.hasRecentLoss(now) && !c.pool.Feed.MayHaveUndoneGain(c.identity) {
 		return nil
 	}
 	message := new(wirev1.CircuitMessage)

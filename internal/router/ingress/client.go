@@ -30,6 +30,8 @@ type identityState struct {
 	attributeLossIndex, checkedIndex uint64
 	// lossExpiresAt is when the last token from before attributeLossIndex has expired.
 	lossExpiresAt clock.Instant
+	// requestsStatement is Access.requests_attributes, until a statement has arrived.
+	requestsStatement bool
 	// announcements has the listeners that have been sent the last loss and the statement.
 	announcements map[*listener]*announcement
 }

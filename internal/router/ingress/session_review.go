@@ -123,7 +123,9 @@ func newIdentityChecks(pool *controllers.Pool) *controllers.Batcher[*Client] {
 func newIdentityRequest(clients []*Client) *wirev1.RouterMessage {
 	request := new(wirev1.RevalidateRequest)
 	for _, c := range clients {
-		request.Accesses = append(request.Accesses, &wirev1.Access{IdentityId: uint32(c.identity), IdentityKeyPrefix: c.keyPrefix, Index: c.session.tokenIndex})
+		request.Accesses = append(request.Accesses, &wirev1.Access{
+			IdentityId: uint32(c.identity), IdentityKeyPrefix: c.keyPrefix, Index: c.session.tokenIndex, RequestsAttributes: c.shared.requestsStatement,
+		})
 	}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}}
 }

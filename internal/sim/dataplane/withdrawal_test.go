@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -254,17 +255,41 @@ func TestRouterWithholdsAttributeThatNoControllerCanSign(t *testing.T) {
 }
 
 func TestRestoreWithdrawsAttributeThatBackupLacks(t *testing.T) {
+	for name, uninformedIDs := range map[string][]int{"both ends know": nil, "the ingress knows": {3, 4}, "the egress knows": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			s, o := newPresentingScript(t)
+			s.client.crash(stateExited)
+			s.restoreBackup()
+			o.setAttributes(s.client, "finance", "payroll", "staff")
+			s.runFor(2 * time.Second)
+			s.client.restart()
+			opened := s.expectPresented(o, "finance", "payroll", "staff")
+			s.runFor(time.Second)
+			heal := s.cut(s.listRouters(uninformedIDs...), s.listProcesses(isController), false)
+			s.waitUntil("the backup is restored", 5*time.Second, func() bool { return s.counts["restores"] > 0 })
+			o.recordAttributes(firstRecoveredIndex, s.client, []string{"finance", "staff"})
+			s.expectReset(revocationBound, opened.streamEnd)
+			heal()
+			s.runFor(recoveryBound)
+			s.expectPresented(o, "finance", "staff")
+		})
+	}
+}
+
+// A forced recovery may come at the peak of the load.
+func TestRecoveryThatUndoesNoGainSendsNoAttributes(t *testing.T) {
 	s, o := newPresentingScript(t)
-	s.client.crash(stateExited)
-	s.restoreBackup()
-	o.setAttributes(s.client, "finance", "payroll", "staff")
-	s.runFor(2 * time.Second)
-	s.client.restart()
-	opened := s.expectPresented(o, "finance", "payroll", "staff")
-	s.waitUntil("the backup is restored", 5*time.Second, func() bool { return s.counts["restores"] > 0 })
-	o.recordAttributes(firstRecoveredIndex, s.client, []string{"finance", "staff"})
-	s.expectReset(revocationBound, opened.streamEnd)
 	s.expectPresented(o, "finance", "staff")
+	s.lagFollowers(true)
+	s.commit(store.Put(&apiv1.Service{Name: "beta", Attributes: []string{"undone"}}))
+	s.runFor(2 * time.Second)
+	s.dropMessages(namesAttributes)
+	s.recoverWithout(s.controllers[0])
+	s.runFor(recoveryBound)
+	s.expectPresented(o, "finance", "staff")
+	if s.runFor(2 * protocol.AuditInterval); s.counts["dropped messages"] > 0 {
+		t.Errorf("message_count=%d, expected no statement and no record", s.counts["dropped messages"])
+	}
 }
 
 // The host forgets a statement once no valid token predates it, at the next statement of any caller.
