@@ -227,17 +227,25 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Shutdown waits until the peers have acknowledged the data of every closed connection, or until ctx
-// ends, and then calls Close. It fails if a closed connection has ever ended with undelivered or
-// unconfirmed data, unless the application aborted that connection or got its error from Read or Write.
+// Shutdown closes each connection after whose data the application has called CloseWrite. It waits until the peers have
+// confirmed the data of every closed connection, or until ctx ends, and then calls Close, which resets the open ones.
+// It fails if any connection has ever ended with undelivered or unconfirmed data, as one does that was written to and is
+// still open, unless the application aborted that connection or got its error from Read or Write.
 // The error matches ErrOutcomeUnknown if such data may have been delivered after all.
 func (c *Client) Shutdown(ctx context.Context) (err error) {
 	var lingeringCount int
+	c.driver.Run(c.machine.PrepareShutdown)
 	pollUntil(ctx, func() bool {
-		c.driver.Run(func(now clock.Instant) { lingeringCount, err = c.machine.CheckShutdown(now) })
+		c.driver.Run(func(now clock.Instant) { lingeringCount, _ = c.machine.CheckShutdown(now) })
 		return lingeringCount == 0
 	})
-	if lingeringCount > 0 {
+	// One step keeps a blocked Read from taking the report of its connection's loss.
+	c.driver.Run(func(now clock.Instant) {
+		lingeringCount, _ = c.machine.CheckShutdown(now)
+		c.machine.Close(now)
+		_, err = c.machine.CheckShutdown(now)
+	})
+	if lingeringCount > 0 && ctx.Err() != nil {
 		err = errors.Join(err, fmt.Errorf("deliver the queued data of connection_count=%d: %w: %w", lingeringCount, ErrOutcomeUnknown, ctx.Err()))
 	}
 	c.Close()

@@ -79,7 +79,8 @@ func (c *Conn) Confirm() error { return c.conn.Confirm() }
 func (c *Conn) Reject(cause error) error { return c.conn.Reject(cause) }
 
 // Err returns why the connection was reset, or nil if it is open or ended
-// cleanly. A peer that closes before it has received all data resets it. Err does not block.
+// cleanly. A peer that closes before it has received all data resets it. The error matches
+// ErrOutcomeUnknown if the peer may have all data that was written. Err does not block.
 func (c *Conn) Err() error { return c.conn.Err() }
 
 // Done returns a channel that is closed when the connection is reset. The data that has arrived stays readable.

@@ -3,6 +3,7 @@ package sdk_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"runtime/pprof"
@@ -22,15 +23,67 @@ func TestShutdownReportsUndeliveredData(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	device := c.newClient("device")
 	dialed, accepted := c.connectPair(device, c.listen("host"))
-	// The host reads nothing, so the bytes after its window stay queued.
-	requireNoError(t, dialed.SetWriteDeadline(time.Now().Add(time.Second)))
-	if _, err := dialed.Write(make([]byte, 16<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatalf("error=%v, expected the write to block", err)
-	}
+	queueBlockedData(t, dialed)
 	requireNoError(t, dialed.Close())
 	time.AfterFunc(time.Second, func() { _ = accepted.Abort() })
 	if err := device.Shutdown(c.newContext()); !errors.Is(err, sdk.ErrReset) {
 		t.Errorf("error=%v, expected ErrReset", err)
+	}
+}
+
+// queueBlockedData writes until the window of a peer that reads nothing is full, and returns the size written.
+func queueBlockedData(t *testing.T, conn *sdk.Conn) int {
+	t.Helper()
+	requireNoError(t, conn.SetWriteDeadline(time.Now().Add(time.Second)))
+	size, err := conn.Write(make([]byte, 16<<20))
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("error=%v, expected the write to block", err)
+	}
+	return size
+}
+
+func TestShutdownDeliversHalfClosedConnection(t *testing.T) {
+	for _, sender := range []string{"device", "host"} {
+		t.Run(sender, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clusterOptions{})
+			clients := map[string]*sdk.Client{"device": c.newClient("device"), "host": c.newClient("host")}
+			listener, err := clients["host"].Listen(c.newContext(), "echo")
+			requireNoError(t, err)
+			source, destination := c.connectPair(clients["device"], listener)
+			if sender == "host" {
+				source, destination = destination, source
+			}
+			size := queueBlockedData(t, source)
+			requireNoError(t, source.CloseWrite())
+			result := make(chan error, 1)
+			go func() { result <- clients[sender].Shutdown(c.newContext()) }()
+			time.Sleep(200 * time.Millisecond)
+			if data, err := io.ReadAll(destination); err != nil || len(data) != size {
+				t.Errorf("read size=%d error=%v, expected size=%d and EOF", len(data), err, size)
+			}
+			requireNoError(t, <-result)
+		})
+	}
+}
+
+func TestShutdownReportsDataOfOpenConnection(t *testing.T) {
+	for name, isSent := range map[string]bool{"sent": true, "queued": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clusterOptions{})
+			device := c.newClient("device")
+			dialed, accepted := c.connectPair(device, c.listen("host"))
+			if isSent {
+				_, err := dialed.Write([]byte("upload"))
+				requireNoError(t, errors.Join(err, accepted.WaitReadable()))
+			} else {
+				queueBlockedData(t, dialed)
+			}
+			if err := device.Shutdown(c.newContext()); !errors.Is(err, sdk.ErrReset) || errors.Is(err, sdk.ErrOutcomeUnknown) != isSent {
+				t.Errorf("error=%v, expected ErrReset with is_outcome_unknown=%t", err, isSent)
+			}
+		})
 	}
 }
 

@@ -210,11 +210,15 @@ func (m *Machine) ReplaceKey(now clock.Instant, enrolled *pki.Credentials) {
 	m.loop.Run(now)
 }
 
-// CheckShutdown is endpoint.Endpoint.CheckShutdown, and makes the closed streams end as soon as they can.
+// PrepareShutdown closes the streams whose output has ended.
+func (m *Machine) PrepareShutdown(now clock.Instant) {
+	m.endpoint.PrepareShutdown(now)
+	m.dialer.PrepareShutdown(now)
+}
+
+// CheckShutdown is endpoint.Endpoint.CheckShutdown, and makes the dialed streams whose output has ended end as soon as they can.
 func (m *Machine) CheckShutdown(now clock.Instant) (lingeringCount int, err error) {
-	for _, a := range m.selector.Attachments() {
-		m.dialer.VisitStreams(a, func(each *endpoint.Stream) { each.RequestImmediateAck(now) })
-	}
+	m.dialer.PrepareShutdown(now)
 	return m.endpoint.CheckShutdown()
 }
 

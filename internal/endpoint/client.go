@@ -25,6 +25,13 @@ type Owner interface {
 	SendSegment(route protocol.Route, isOpen bool, flags protocol.Flags, segment []byte)
 }
 
+// ResetOwner is an Owner that can keep a stream's circuit after Abort, until the host has the reset.
+type ResetOwner interface {
+	NeedsResetAnswer() bool
+	// ReplaceStream is called in place of HandleEnd, which follows when successor ends.
+	ReplaceStream(now clock.Instant, successor *Stream)
+}
+
 // DialOptions describes a new stream, within MaxEarlyDataSize and stream.MaxDestinationSize.
 type DialOptions struct {
 	// Listener is a result of Trust.VerifyListener.
@@ -247,9 +254,19 @@ func (c *clientEnd) HandleAccept(now clock.Instant) {
 	c.Owner.HandleAccept(now)
 }
 
-// HandleEnd implements stream.Side. A reset is sent once, because the ingress then closes the circuit reliably.
+// HandleEnd implements stream.Side. A reset is sent once unless the owner needs its answer.
 func (c *clientEnd) HandleEnd(now clock.Instant, cause error) {
+	var successor *clientEnd
+	owner, isResetOwner := c.Owner.(ResetOwner)
+	if isResetOwner && c.CanTransferReset() && owner.NeedsResetAnswer() {
+		successor = &clientEnd{Stream: Stream{id: c.id, key: c.key}, Owner: c.Owner, target: c.target}
+		c.TransferReset(now, &successor.Machine, successor)
+	}
 	c.Detach(now)
 	c.key = secure.StreamKey{}
-	c.Owner.HandleEnd(now, cause)
+	if successor != nil {
+		owner.ReplaceStream(now, &successor.Stream)
+	} else {
+		c.Owner.HandleEnd(now, cause)
+	}
 }

@@ -36,17 +36,19 @@ func TestCheckShutdownReportsEachUnreportedLoss(t *testing.T) {
 		steps        []step
 		expectsError bool
 	}{
-		"peer closes first":     {[]step{{false, fill}, {true, closeStream}, {false, closeStream}}, true},
-		"peer closes last":      {[]step{{false, fill}, {false, closeStream}, {true, closeStream}}, true},
-		"peer aborts first":     {[]step{{false, fill}, {true, abortStream}, {false, closeStream}}, true},
-		"peer aborts last":      {[]step{{false, fill}, {false, closeStream}, {true, abortStream}}, true},
-		"peer discards":         {[]step{{true, fill}, {true, closeStream}, {false, writeByte}, {false, closeStream}}, true},
-		"Write has failed":      {[]step{{false, fill}, {true, abortStream}, {false, writeByte}, {false, closeStream}}, false},
-		"aborted after Close":   {[]step{{false, fill}, {false, closeStream}, {false, abortStream}}, false},
-		"reset before the end":  {[]step{{false, writeByte}, {true, abortStream}, {false, closeStream}}, true},
-		"end is never answered": {[]step{{false, writeByte}, {false, dropFrames}, {false, closeStream}, {false, awaitEnd}}, true},
-		"reset with no data":    {[]step{{true, abortStream}, {false, closeStream}}, false},
-		"closed after delivery": {[]step{{false, writeByte}, {true, closeStream}, {false, closeStream}}, false},
+		"peer closes first":      {[]step{{false, fill}, {true, closeStream}, {false, closeStream}}, true},
+		"peer closes last":       {[]step{{false, fill}, {false, closeStream}, {true, closeStream}}, true},
+		"peer aborts first":      {[]step{{false, fill}, {true, abortStream}, {false, closeStream}}, true},
+		"peer aborts last":       {[]step{{false, fill}, {false, closeStream}, {true, abortStream}}, true},
+		"peer discards":          {[]step{{true, fill}, {true, closeStream}, {false, writeByte}, {false, closeStream}}, true},
+		"Write has failed":       {[]step{{false, fill}, {true, abortStream}, {false, writeByte}, {false, closeStream}}, false},
+		"aborted after Close":    {[]step{{false, fill}, {false, closeStream}, {false, abortStream}}, false},
+		"reset before the end":   {[]step{{false, writeByte}, {true, abortStream}, {false, closeStream}}, true},
+		"end is never answered":  {[]step{{false, writeByte}, {false, dropFrames}, {false, closeStream}, {false, awaitEnd}}, true},
+		"reset with no data":     {[]step{{true, abortStream}, {false, closeStream}}, false},
+		"reset and never closed": {[]step{{false, writeByte}, {true, abortStream}}, true},
+		"aborted after a reset":  {[]step{{false, writeByte}, {true, abortStream}, {false, abortStream}}, false},
+		"closed after delivery":  {[]step{{false, writeByte}, {true, closeStream}, {false, closeStream}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, Config{})

@@ -98,6 +98,15 @@ func (e *Endpoint) Trust() *secure.Trust { return e.trust }
 // HasHostedStream reports whether any listener has a stream that has not ended.
 func (e *Endpoint) HasHostedStream() bool { return e.usage.streamCount > 0 }
 
+// PrepareShutdown is stream.Machine.PrepareShutdown for each stream of each listener.
+func (e *Endpoint) PrepareShutdown(now clock.Instant) {
+	for _, listener := range e.listeners.CloneValues() {
+		for _, host := range listener.streams.CloneValues() {
+			host.PrepareShutdown(now)
+		}
+	}
+}
+
 // CheckShutdown is as in stream.Budget.
 func (e *Endpoint) CheckShutdown() (lingeringCount int, err error) { return e.budget.CheckShutdown() }
 

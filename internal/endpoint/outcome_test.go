@@ -72,8 +72,11 @@ func TestFailureIsDefiniteOnlyWithProof(t *testing.T) {
 			if test.isClosedLate {
 				client.Close(n.now)
 			}
-			if _, err := n.clients[0].CheckShutdown(); !errors.Is(err, stream.ErrReset) || errors.Is(err, apierror.OutcomeUnknown) == test.isProven {
-				t.Errorf("error = %v, expected a reset with is_proven=%t", err, test.isProven)
+			_, shutdownError := n.clients[0].CheckShutdown()
+			for call, err := range map[string]error{"CheckShutdown": shutdownError, "Err": client.Err()} {
+				if !errors.Is(err, stream.ErrReset) || errors.Is(err, apierror.OutcomeUnknown) == test.isProven {
+					t.Errorf("%s = %v, expected a reset with is_proven=%t", call, err, test.isProven)
+				}
 			}
 		})
 	}

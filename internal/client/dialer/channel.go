@@ -3,6 +3,7 @@ package dialer
 import (
 	"cmp"
 	"errors"
+	"net"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -74,7 +75,7 @@ type Route struct {
 	RoundTrip       time.Duration
 }
 
-// Stream returns the stream.
+// Stream returns the stream, or after its Abort possibly a successor.
 func (c *Channel) Stream() *endpoint.Stream { return c.stream }
 
 // Route describes the last circuit on which the host answered.
@@ -219,6 +220,10 @@ func (c *Channel) isAnswerDue(now clock.Instant) bool {
 func (c *Channel) HandleEnd(now clock.Instant, err error) {
 	a := c.attachment
 	r := c.remote
+	if c.stream.IsDeliveringReset() {
+		// With CIRCUIT_LOST as the cause, the host would wait for a resumption.
+		err = net.ErrClosed
+	}
 	c.closeCircuit(err)
 	c.dialer().Timers.Cancel(&c.timer)
 	if a != nil && !a.IsInUse() {

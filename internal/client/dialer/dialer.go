@@ -226,6 +226,22 @@ func (dialer *Dialer) FailDeferredDials(now clock.Instant, err error) {
 	}
 }
 
+// PrepareShutdown is stream.Machine.PrepareShutdown for each stream, with or without a circuit.
+func (dialer *Dialer) PrepareShutdown(now clock.Instant) {
+	var channels []*Channel
+	for _, a := range dialer.selector.Attachments() {
+		channels = append(channels, dialer.listChannels(a)...)
+	}
+	for _, each := range dialer.targets.Values() {
+		for _, r := range each.remotes.Values() {
+			channels = append(channels, r.moving.Values()...)
+		}
+	}
+	for _, channel := range channels {
+		channel.stream.PrepareShutdown(now)
+	}
+}
+
 // VisitStreams calls visit, which may end the stream, for each stream with a circuit through a.
 func (dialer *Dialer) VisitStreams(a *routerselect.Attachment, visit func(*endpoint.Stream)) {
 	for _, channel := range dialer.listChannels(a) {

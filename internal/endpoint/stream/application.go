@@ -79,7 +79,7 @@ func (m *Machine) Read(now clock.Instant, buffer []byte) (int, error) {
 // reportFailure returns the failure, or nil before the end, for a call that passes it to the application.
 func (m *Machine) reportFailure() error {
 	if m.HasEnded() {
-		m.isFailureReported = true
+		m.markFailureReported()
 	}
 	return omitOutcome(m.failure)
 }
@@ -98,7 +98,7 @@ func (m *Machine) Write(now clock.Instant, data []byte) (int, error) {
 	case m.IsWriteClosed():
 		return 0, errWriteClosed
 	case m.sender.isDiscarded:
-		m.isFailureReported = true
+		m.markFailureReported()
 		return 0, omitOutcome(m.selectDiscardError())
 	case m.isPeerClosed():
 		return 0, errPeerClosed
@@ -152,7 +152,7 @@ func (m *Machine) Close(now clock.Instant) {
 	if !m.isAccepted {
 		m.Fail(now, net.ErrClosed)
 	} else if m.HasEnded() {
-		m.recordLoss()
+		m.commitLoss()
 	} else if !m.isClosed() {
 		m.Side.HandleWrite(now)
 		m.sender.endFlags |= FlagFin | FlagStop
@@ -160,6 +160,14 @@ func (m *Machine) Close(now clock.Instant) {
 		m.account.Budget.lingeringCount++
 	}
 	m.update(now)
+}
+
+// PrepareShutdown closes a stream whose output has ended, and makes a closed stream end as soon as it can.
+func (m *Machine) PrepareShutdown(now clock.Instant) {
+	if m.IsWriteClosed() && !m.HasEnded() {
+		m.Close(now)
+		m.RequestImmediateAck(now)
+	}
 }
 
 // IsInputComplete reports whether all of the peer's data and its end have arrived.

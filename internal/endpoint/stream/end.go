@@ -97,7 +97,8 @@ func (m *Machine) Fail(now clock.Instant, cause error) {
 // Abort is Fail that also discards the unread data.
 func (m *Machine) Abort(now clock.Instant) {
 	m.activate()
-	m.isFailureReported = true
+	m.markFailureReported()
+	m.isAbortRequested = true
 	m.Fail(now, net.ErrClosed)
 	m.receiver.discardInput(m.account)
 }
@@ -181,9 +182,9 @@ func (m *Machine) end(now clock.Instant, cause error) {
 		m.receiver.discardInput(m.account)
 	}
 	m.sender.buffer.discard(m.account, m.sender.buffer.size())
-	if m.isClosed() {
+	if m.countLoss(); m.isClosed() {
 		m.account.Budget.lingeringCount--
-		m.recordLoss()
+		m.commitLoss()
 	}
 	m.notifyObserver()
 	m.Side.HandleEnd(now, cause)
@@ -195,7 +196,7 @@ func (m *Machine) newResetError(cause error) error {
 	if m.receiver.endFlags != 0 {
 		failure = &outputError{failure}
 	}
-	if m.IsWriteClosed() && m.isDeliveryUnknown() {
+	if m.isDeliveryUnknown() {
 		return &unconfirmedError{failure}
 	}
 	return failure
@@ -216,29 +217,6 @@ func (m *Machine) selectDiscardError() error {
 	return errUndelivered
 }
 
-func (m *Machine) hasUndeliveredData() bool { return !m.IsDelivered() || m.sender.isDiscarded }
-
-// recordLoss leaves it to Budget.CheckShutdown to report the undelivered data of a stream that is closed and has ended.
-// A peer may discard acknowledged data at a reset, so only the acknowledgment of the close confirms it.
-func (m *Machine) recordLoss() {
-	isUnconfirmed := m.Err() != nil && m.sender.written > 0 && !m.sender.isStopAcked()
-	if !m.hasUndeliveredData() && !isUnconfirmed || m.isFailureReported {
-		return
-	}
-	budget := m.account.Budget
-	budget.lossCount++
-	loss := m.failure
-	m.isFailureReported = true
-	if !errors.Is(loss, errUndelivered) && !errors.Is(loss, errMayBeDelivered) && m.isDeliveryUnknown() {
-		// The reset preceded the close.
-		loss = &unconfirmedError{loss}
-	}
-	if errors.Is(loss, errMayBeDelivered) {
-		budget.unknownCount++
-	}
-	budget.lastLoss = fmt.Errorf("deliver queued data to %s: %w", m.Side.PeerName(), loss)
-}
-
 // BuildFinalSegment returns a copy of the last acknowledgment or the reset of an accepted stream that has ended.
 // isNeeded is false if the peer cannot be waiting for it.
 func (m *Machine) BuildFinalSegment() (final Segment, isNeeded bool) {
@@ -248,13 +226,13 @@ func (m *Machine) BuildFinalSegment() (final Segment, isNeeded bool) {
 	return m.completeSegment(Segment{}), true
 }
 
-// answerAfterEnd repeats the last acknowledgment or the reset for a peer that still waits.
+// answerAfterEnd repeats the last acknowledgment or the reset for a peer that still waits. No answer asks for another.
 func (m *Machine) answerAfterEnd(now clock.Instant, route Route, incoming *Segment) {
 	if incoming.Has(FlagReset) || (m.recovery.request != 0 && incoming.Echo >= m.recovery.request) {
 		m.isResetAnswered = true
 		m.recovery.reset()
 	}
-	if incoming.Has(FlagPing|FlagAckNow) && !incoming.Has(FlagReset) {
+	if incoming.Has(FlagPing | FlagAckNow) {
 		m.transmit(now, route, protocol.FlagUrgent, Segment{})
 	}
 }

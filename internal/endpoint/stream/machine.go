@@ -105,6 +105,8 @@ type activity struct {
 	expiresAt clock.Instant
 	// counter is that of the last segment sent.
 	counter uint64
+	// firstResetCounter is 0 except in a successor from TransferReset.
+	firstResetCounter uint64
 
 	link link
 	// route carries everything but probes and their answers.
@@ -119,6 +121,10 @@ type activity struct {
 	isResetAnswered bool
 	// isFailureReported says that the application has caused the failure or was told of it.
 	isFailureReported bool
+	// isLossRevocable says that the Budget counts a loss of which the application may still learn otherwise.
+	isLossRevocable bool
+	// isAbortRequested says that the application has called Abort.
+	isAbortRequested bool
 }
 
 // Initialize prepares m, which must not be copied afterwards, for the stream that the open create describes. Its payload is a client's early data.
@@ -211,6 +217,10 @@ func (m *Machine) IsNewest(counter uint64) bool {
 
 // Receive applies an authentic segment, which may be a replay.
 func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, incoming *Segment) {
+	if m.IsDeliveringReset() {
+		m.receiveResetAnswer(now, incoming)
+		return
+	}
 	if !m.isHost && !m.isAccepted && incoming.Has(FlagAccepted) {
 		m.isAccepted = true
 		m.Side.HandleAccept(now)
@@ -376,7 +386,7 @@ func (m *Machine) completeSegment(outgoing Segment) Segment {
 		}
 	}
 	if m.isAborted {
-		outgoing = Segment{Counter: m.counter, Flags: outgoing.Flags&FlagAccepted | FlagReset, Payload: abortCause}
+		outgoing = Segment{Counter: m.counter, Flags: outgoing.Flags&m.selectResetFlags() | FlagReset, RoundTrip: outgoing.RoundTrip, Payload: abortCause}
 	}
 	m.receiver.fillAck(m.account, &outgoing)
 	if m.isEndAckWithheld() {
