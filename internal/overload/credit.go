@@ -159,7 +159,7 @@ func (c *Credit) Deadline(now clock.Instant) clock.Instant {
 // creditProbeInterval in any case, or in each standingDuration behind a standing queue.
 func (c *Credit) Advance(now clock.Instant) {
 	c.TakeLoad(now)
-	for c.Deadline(now) == now && c.startTask(now, math.MaxInt) {
+	for shedBudget := math.MaxInt; c.Deadline(now) == now && c.startTask(now, &shedBudget); {
 		c.startedAt = now
 	}
 }

@@ -22,6 +22,8 @@ const (
 	// Each task counts as its size plus taskOverhead.
 	maxQueueSize = 32 << 20
 	taskOverhead = 256
+	// minSourceLimit sources may wait at a full server, however low its measured capacity is.
+	minSourceLimit = 64
 )
 
 // progressClock measures the time in which a server makes progress. A stall counts as maxGap, however long
@@ -80,8 +82,13 @@ func (q *queue) countTasks() int { return q.recent.Len() + q.late.Len() }
 // HasBacklog reports whether a task waits.
 func (q *queue) HasBacklog() bool { return q.countTasks() > 0 }
 
-// Enqueue follows a TryStart that has failed.
+// Enqueue follows a TryStart that has failed. A full server refuses a task at once if each source's first
+// already takes it until RefusalTimeout. The refusal then shares a write with the level, and delays no live task.
 func (q *queue) Enqueue(now clock.Instant, task Task) {
+	if limit := max(int(q.level.capacity*RefusalTimeout.Seconds()), minSourceLimit); task.IsRefusable && q.level.isFull && q.recent.KeyCount() >= limit {
+		task.Run(now, q.newRefusal("waiting_source_count=%d, limit=%d", q.recent.KeyCount(), limit))
+		return
+	}
 	task.queuedAt = q.progress.now
 	q.pushTask(now, &q.recent, task)
 }
@@ -92,37 +99,55 @@ func (q *queue) pushTask(now clock.Instant, tasks *fairqueue.Queue[uint64, Task]
 	}
 }
 
-// startTask starts the next task that has not waited too long, and reports whether there was one.
-// It also returns true, with no start, once it has shed maxShedCount tasks.
-func (q *queue) startTask(now clock.Instant, maxShedCount int) bool {
-	for shedCount := 0; q.countTasks() > 0; {
-		if shedCount == maxShedCount {
-			return true
-		}
+// startTask starts the next task that has not waited too long, and reports whether there was one. It sheds the
+// expired tasks of a source together, so that their refusals share a write, and gives up once shedBudget sources have had that.
+func (q *queue) startTask(now clock.Instant, shedBudget *int) bool {
+	for q.countTasks() > 0 && *shedBudget > 0 {
 		isLate := q.late.Len() > 0 && (q.isLateTurn || q.recent.Len() == 0)
 		tasks := &q.recent
 		if isLate {
 			tasks = &q.late
 		}
-		task, _ := tasks.Pop()
-		if task.IsRefusable && q.level.isFull {
-			task.Timeout, task.LateTimeout = min(task.Timeout, RefusalTimeout), 0
-		}
-		switch wait := q.progress.now.Sub(task.queuedAt); {
-		case wait < task.Timeout:
+		switch task, _ := tasks.Pop(); {
+		case q.isExpired(task):
+			*shedBudget--
+			q.shedTask(now, task)
+			q.shedExpiredTasks(now, task.Key)
+		case q.measureWait(task) >= task.Timeout:
+			task.Timeout = task.LateTimeout
+			q.pushTask(now, &q.late, task)
+		default:
 			q.isLateTurn = !isLate
 			q.level.RecordStarts(1)
 			task.Run(now, nil)
 			return true
-		case task.Timeout < task.LateTimeout:
-			task.Timeout = task.LateTimeout
-			q.pushTask(now, &q.late, task)
-		default:
-			shedCount++
-			task.Run(now, q.newRefusal("the request waited for queue_delay=%s, limit=%s", wait.Round(time.Millisecond), task.Timeout))
 		}
 	}
 	return false
+}
+
+func (q *queue) measureWait(task Task) time.Duration { return q.progress.now.Sub(task.queuedAt) }
+
+// selectTimeout returns the wait at which task is shed.
+func (q *queue) selectTimeout(task Task) time.Duration {
+	if task.IsRefusable && q.level.isFull {
+		return min(task.Timeout, RefusalTimeout)
+	}
+	return max(task.Timeout, task.LateTimeout)
+}
+
+func (q *queue) isExpired(task Task) bool { return q.measureWait(task) >= q.selectTimeout(task) }
+
+func (q *queue) shedTask(now clock.Instant, task Task) {
+	task.Run(now, q.newRefusal("the request waited for queue_delay=%s, limit=%s", q.measureWait(task).Round(time.Millisecond), q.selectTimeout(task)))
+}
+
+func (q *queue) shedExpiredTasks(now clock.Instant, key uint64) {
+	for _, tasks := range []*fairqueue.Queue[uint64, Task]{&q.late, &q.recent} {
+		for task, isFound := tasks.PopKeyIf(key, q.isExpired); isFound; task, isFound = tasks.PopKeyIf(key, q.isExpired) {
+			q.shedTask(now, task)
+		}
+	}
 }
 
 func (q *queue) newRefusal(format string, arguments ...any) error {

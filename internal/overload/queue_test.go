@@ -110,3 +110,41 @@ func TestBusySourcesDoNotMakeServerFullAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Expired tasks must not use up the turns, or the tasks behind them would expire too.
+func TestSlowServerStartsLiveTasksSoonAfterBurst(t *testing.T) {
+	const sourceCount, round = 200, 50 * time.Millisecond
+	s := &steppedScheduler{now: clock.Instant(time.Hour)}
+	s.Scheduler = NewScheduler(Config{MinTurnLength: MinOpenTurnLength, AfterInput: func(run func(clock.Instant)) { s.turn = run }})
+	var key uint64
+	offer := func(rate int, duration time.Duration) (offeredCount int, startedCount *int) {
+		startedCount = new(int)
+		for range duration / round {
+			for range rate / int(time.Second/round) {
+				key, offeredCount = (key+1)%sourceCount, offeredCount+1
+				s.Submit(s.now, NewRefusableTask(key, 0, func(_ clock.Instant, refusal error) {
+					if refusal == nil {
+						*startedCount++
+					}
+				}))
+			}
+			s.runTurnAfter(round)
+		}
+		return offeredCount, startedCount
+	}
+	offer(8000, time.Second)
+	offer(40, 2*time.Second)
+	if offeredCount, startedCount := offer(40, time.Second); *startedCount < offeredCount {
+		t.Errorf("started_count=%d from 2s after the burst, expected %d", *startedCount, offeredCount)
+	}
+}
+
+func TestFullServerCountsLongRoundsAsWait(t *testing.T) {
+	s, isShed := newSteppedScheduler(), false
+	s.Submit(s.now, NewRefusableTask(1, 0, func(clock.Instant, error) {}))
+	s.Submit(s.now, NewRefusableTask(2, 0, func(_ clock.Instant, refusal error) { isShed = refusal != nil }))
+	s.level.isFull = true
+	if s.ShedExpired(s.now.Add(RefusalTimeout), 2); !isShed {
+		t.Errorf("a task still waits after %s, expected its refusal", RefusalTimeout)
+	}
+}

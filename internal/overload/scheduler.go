@@ -30,8 +30,8 @@ const (
 	// While it has no level, a server with long rounds starts unqueuedRateFactor times its Level.unqueuedRate, up to maxRateFactor times Config.MinRate.
 	unqueuedRateFactor = 1.5
 	maxRateFactor      = 5
-	// shedsPerStart refusals count as one task of a turn. A backlog that is shed at once stalls the input, and its sources repeat it at once.
-	shedsPerStart = 2
+	// minShedBudget is the number of sources whose expired tasks a short turn may shed. A backlog that is shed at once stalls the input.
+	minShedBudget = 32
 )
 
 // AfterInput calls run later, as a step of its own, once the input that is ready now has been handled.
@@ -124,18 +124,36 @@ func (s *Scheduler) Submit(now clock.Instant, task Task) {
 // runTurn keeps startedCount at turnLength while it runs tasks, so that those which they submit overtake none.
 func (s *Scheduler) runTurn(now clock.Instant) {
 	s.maxDelay = s.TakeMaxDelay(now)
+	s.countWaitIfFull(now)
 	s.progress.advance(now)
 	extraCount := s.countExtraStarts(now)
 	s.updateLevel(now, extraCount, 0)
 	s.adjustTurnLength(now.Sub(s.turnEndedAt))
 	s.startedCount = s.turnLength
-	for count := range s.turnLength + extraCount {
-		if !s.startTask(now, shedsPerStart) {
-			s.startedCount = max(0, count-extraCount)
-			return
-		}
+	count, shedBudget := 0, max(minShedBudget, 2*(s.turnLength+extraCount))
+	for count < s.turnLength+extraCount && s.startTask(now, &shedBudget) {
+		count++
+	}
+	if count < s.turnLength+extraCount && s.countTasks() == 0 {
+		s.startedCount = max(0, count-extraCount)
+		return
 	}
 	s.endTurn(now)
+}
+
+// countWaitIfFull makes the deadlines of a full server real ones, since its long rounds are no stall.
+func (s *Scheduler) countWaitIfFull(now clock.Instant) {
+	if s.level.isFull {
+		s.progress.now, s.progress.advancedAt = s.progress.now.Add(now.Sub(s.progress.advancedAt)), now
+	}
+}
+
+// ShedExpired sheds the tasks of key that have waited too long. It suits a caller that writes to that source anyway.
+func (s *Scheduler) ShedExpired(now clock.Instant, key uint64) {
+	if s.HasBacklog() {
+		s.countWaitIfFull(now)
+		s.shedExpiredTasks(now, key)
+	}
 }
 
 // countExtraStarts returns what the present round adds to the next turn, for Config.MinRate.

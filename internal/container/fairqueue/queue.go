@@ -92,6 +92,15 @@ func (q *Queue[Key, Value]) Pop() (value Value, isFound bool) {
 	return q.removeFirst(q.turns.Back().Value.(*backlog[Key])), true
 }
 
+// PopKeyIf removes the oldest value of key if isSelected holds for it. That takes no key's turn.
+func (q *Queue[Key, Value]) PopKeyIf(key Key, isSelected func(Value) bool) (value Value, isFound bool) {
+	own := q.backlogs[key]
+	if own == nil || !isSelected(own.arrivals[0].Value.(*entry[Key, Value]).value) {
+		return value, false
+	}
+	return q.removeFirst(own), true
+}
+
 // PopExpired removes the oldest value if it has waited for Timeout. That takes no key's turn.
 func (q *Queue[Key, Value]) PopExpired(now clock.Instant) (value Value, isFound bool) {
 	if now < q.Deadline() {

@@ -122,6 +122,8 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage,
 	requestID := message.RequestId
 	switch body := message.Body.(type) {
 	case *wirev1.DeviceMessage_Ping:
+		// A device pings for as long as its opens wait.
+		d.server.Scheduler.ShedExpired(now, uint64(d.identity.IdentityId))
 		d.sendLoad(now)
 		d.SetRootID(now, pki.RootID(body.Ping.GetSavedRootId()))
 		d.handlePing(now, requestID, body.Ping)
