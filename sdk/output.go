@@ -83,7 +83,7 @@ func (c *Client) connectRouter(attachment *client.Attachment, timeout time.Durat
 		defer c.connectionCount.Add(-1)
 		defer c.routerPeers.Watch(secured.ConnectionState(), conn.Close)()
 		c.reportDisconnect(attachment, conn.ReadFrames(func(frame transport.Frame) error {
-			conn.RunAsReader(func(now clock.Instant) {
+			conn.RunAsReader(nil, func(now clock.Instant) {
 				c.driver.RecordInput(conn.LastReceived())
 				c.machine.HandleFrame(now, attachment, frame.Type, frame.Flags, frame.Payload)
 			})

@@ -36,6 +36,14 @@ func (l *Lateness) Grace(now Instant) time.Duration {
 	return l.grace >> max(now.Sub(l.recordedAt)/graceHalfLife, 0)
 }
 
+// Peak returns the lateness that Grace stands for, or 0.
+func (l *Lateness) Peak(now Instant) time.Duration {
+	if grace := l.Grace(now); grace > 0 {
+		return grace/graceFactor + normalLateness
+	}
+	return 0
+}
+
 // Explains reports whether the process has recently been late by enough to cause an answer's delay itself.
 func (l *Lateness) Explains(now Instant, delay time.Duration) bool {
 	return delay > normalLateness && l.Grace(now) >= min(graceFactor/2*(delay-normalLateness), MaxGrace)

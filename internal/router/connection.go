@@ -40,9 +40,9 @@ func (r *Router) watchPeer(secured *tls.Conn, conn *driver.Conn) (stop func()) {
 //go:noinline
 func readProtocol(secured *tls.Conn) string { return secured.ConnectionState().NegotiatedProtocol }
 
-// runReaderStep is runStep for the goroutine that reads conn.
-func (r *Router) runReaderStep(conn *driver.Conn, step func(now clock.Instant)) {
-	conn.RunAsReader(func(now clock.Instant) {
+// runReaderStep is runStep for the goroutine that reads conn. group is nil for a link or a controller.
+func (r *Router) runReaderStep(conn *driver.Conn, group *driver.ReaderGroup, step func(now clock.Instant)) {
+	conn.RunAsReader(group, func(now clock.Instant) {
 		if r.ctx.Err() == nil {
 			step(now)
 		}
@@ -69,6 +69,7 @@ func (r *Router) serveConnection(secured *tls.Conn) {
 // serveDevice returns when the connection ends, with an error if it refuses the device.
 func (r *Router) serveDevice(secured *tls.Conn) error {
 	conn := r.newDataConn(secured, nil)
+	conn.UseReadSlots(r.deviceSlots)
 	device, err := addPeer(r, secured, conn, pki.RoleIdentity, func(now clock.Instant, peer pki.Peer) (*edge.Device, error) {
 		identity := &wirev1.Device{IdentityId: peer.ID, Name: peer.Name, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}
 		device, err := r.node.Devices.Add(now, identity, peer.Name, secured.RemoteAddr().String(), conn)
@@ -81,7 +82,11 @@ func (r *Router) serveDevice(secured *tls.Conn) error {
 		return err
 	}
 	err = r.serveUntilEnd(r.ctx, secured, conn, func(frame transport.Frame) error {
-		r.runReaderStep(conn, func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
+		group := r.clientReaders
+		if frame.Type == protocol.FrameRouted {
+			group = r.hostReaders
+		}
+		r.runReaderStep(conn, group, func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
 		return nil
 	})
 	wasClosedByPeer := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)

@@ -103,7 +103,7 @@ func (r *Router) serveControl(ctx context.Context, network transport.Dialer, add
 		message := new(wirev1.ControllerMessage)
 		err := frame.DecodeMessage(message)
 		if err == nil {
-			r.runReaderStep(conn, func(now clock.Instant) { err = r.node.Pool.Receive(now, session, message) })
+			r.runReaderStep(conn, nil, func(now clock.Instant) { err = r.node.Pool.Receive(now, session, message) })
 		}
 		return err
 	})

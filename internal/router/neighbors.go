@@ -189,5 +189,5 @@ func (r *Router) handleLinkFrame(source *link.Link, conn *driver.Conn, frame tra
 			return
 		}
 	}
-	r.runReaderStep(conn, func(now clock.Instant) { r.node.Links.Receive(now, source, frame.Type, frame.Flags, frame.Payload) })
+	r.runReaderStep(conn, nil, func(now clock.Instant) { r.node.Links.Receive(now, source, frame.Type, frame.Flags, frame.Payload) })
 }

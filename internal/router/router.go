@@ -88,6 +88,12 @@ type Router struct {
 	peers        pki.PeerMonitor
 	hosted       *hosting.Host
 
+	// The readers of devices wait for the lock in two groups: with a host's frame, and with any other. Each group has the share
+	// of one link or controller, whose reader carries the answers to all devices and would otherwise have the share of one.
+	clientReaders, hostReaders *driver.ReaderGroup
+	// deviceSlots does the same for the processors.
+	deviceSlots transport.ReadSlots
+
 	// driver guards node and the fields below.
 	driver *driver.Driver
 	node   *node.Node
@@ -143,7 +149,9 @@ func Start(options Options) (*Router, error) {
 		AfterInput: func(run func(clock.Instant)) { r.driver.AfterInput(run) }, State: state, Observer: options.Observer, HandleConfig: r.handleConfig,
 		HandleControllerAddresses: r.recordHintedAddresses,
 	})
-	r.driver = driver.New(driver.Config{Timers: &r.node.Timers, Advance: r.node.Advance, BeforeUnlock: r.node.Links.DeliverLocalFrames})
+	r.deviceSlots = transport.NewReadSlots()
+	r.driver = driver.New(driver.Config{Timers: &r.node.Timers, BeforeTimers: r.node.RecordLateness, BeforeUnlock: r.node.Links.DeliverLocalFrames, ReadSlots: r.deviceSlots})
+	r.clientReaders, r.hostReaders = driver.NewReaderGroup(), driver.NewReaderGroup()
 	r.driver.UseKernelTimer()
 	var portFile *relay.PortFile
 	if options.DataDirectory != "" {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// lateDelay is the delay from which one sample starts a burst of probes.
-	lateDelay = 50 * time.Millisecond
+	// LateDelay is the delay from which one sample starts a burst of probes.
+	LateDelay = 50 * time.Millisecond
 	// A burst has at most burstLength probes, and starts at most once in burstInterval.
 	burstLength   = 12
 	burstInterval = 4 * time.Second
@@ -44,7 +44,7 @@ func (m *Monitor) RecordProbe(now, sentAt clock.Instant, roundTrip time.Duration
 	}
 	m.remainingCount -= min(m.remainingCount, 1)
 	delay := now.Sub(sentAt) - roundTrip
-	if delay >= lateDelay {
+	if delay >= LateDelay {
 		m.StartBurst(now)
 	}
 	if !m.RecordDelay(now, delay) {

@@ -54,7 +54,7 @@ func TestJitterCausesBoundedProbes(t *testing.T) {
 	const duration = 10 * time.Minute
 	p := newProber()
 	for end := p.now.Add(duration); p.now < end; {
-		p.probe(time.Duration(p.random.Int64N(int64(lateDelay / 2))))
+		p.probe(time.Duration(p.random.Int64N(int64(LateDelay / 2))))
 	}
 	if limit := int(duration/(3*time.Second)) + 1; p.IsAvoided() || p.probeCount > limit {
 		t.Errorf("is_avoided=%t probe_count=%d, expected no more than the %d of a keepalive", p.IsAvoided(), p.probeCount, limit)

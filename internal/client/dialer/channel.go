@@ -40,6 +40,8 @@ type Channel struct {
 	period      time.Duration
 	burstLength uint8
 
+	// hasWritten says that the application has sent something since the last segment that was not urgent.
+	hasWritten bool
 	// wasShed says that the previous open was refused for want of capacity at the ingress.
 	wasShed bool
 	// mayHaveReachedHost is false only if the ingress claims to have refused every earlier circuit unsent.
@@ -176,7 +178,7 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 
 // HandleWrite implements endpoint.Owner.
 func (c *Channel) HandleWrite(now clock.Instant) {
-	c.writtenAt, c.remote.writtenAt = now, now
+	c.writtenAt, c.remote.writtenAt, c.hasWritten = now, now, true
 	if c.isQueued && !c.wasShed || c.attachment == nil && c.mayHostSleep() {
 		c.requestCircuit(now)
 	}
@@ -295,6 +297,10 @@ func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags p
 	// Answers to probes, such as those to both copies of a resumption, announce no further segment.
 	if flags&protocol.FlagUrgent == 0 {
 		c.burstLength = min(c.burstLength+1, minBurstLength)
+		if c.hasWritten {
+			// This segment may be a reply. The timeout of the next request covers the next one.
+			c.period, c.hasWritten = 0, false
+		}
 	}
 	c.hasEndedAtIngress = flags&protocol.FlagFinal != 0 && c.attachment.Welcome().GetEndsFinalCircuits()
 	c.stream.HandleSegment(now, route, flags, segment)

@@ -84,6 +84,8 @@ func (c *Channel) ComputeRepairDelay(now clock.Instant) time.Duration {
 		return backlogRepeatDelay << min(c.stream.PingCount(), routerselect.MaxDoublings)
 	case c.isQueued:
 		return idleRepeatDelay << min(c.stream.PingCount(), routerselect.MaxDoublings)
+	case c.attachment.HasUnreadFrames(now):
+		return overload.MaxDelay
 	case c.isAnswered:
 		// Only new work waits in those queues.
 		return min(4*c.findQueueDelay(now), overload.RefusalTimeout)

@@ -57,6 +57,12 @@ func (k *keepalive) ReceivedAt() clock.Instant { return k.detector.ReceivedAt() 
 // HasPendingPing reports whether the newest ping is unanswered.
 func (k *keepalive) HasPendingPing() bool { return k.pingID != 0 }
 
+// HasUnreadFrames reports whether the newest ping has missed its round trip, and so still waits in the connection or at the router.
+// Neither loses a frame, so a copy or a probe would only wait behind it.
+func (k *keepalive) HasUnreadFrames(now clock.Instant) bool {
+	return k.pingID != 0 && now.Sub(k.pingedAt) > k.detector.Latency.Minimum()+testMargin
+}
+
 // IsSuspect reports whether the router has left a ping unanswered for too long.
 func (k *keepalive) IsSuspect() bool { return k.detector.State() != liveness.Alive }
 
@@ -111,7 +117,7 @@ func (a *Attachment) computeNextCheckTime() clock.Instant {
 	if a.selector.config.IngressCheckInterval > 0 && a.load.Delay(a.pingedAt) == 0 {
 		return 0
 	}
-	return a.checksRepaidAt.Add(-checkBurst * checkInterval)
+	return max(a.checksRepaidAt.Add(-checkBurst*checkInterval), min(a.backlogEndsAt, a.pingedAt.Add(2*checkInterval)))
 }
 
 // Expect has the router checked, because something is overdue.

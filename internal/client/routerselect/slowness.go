@@ -58,8 +58,13 @@ func (a *Attachment) scorePing(now clock.Instant, answer *wirev1.Welcome) {
 	// The keepalive alone samples a router that is slow, and each answer in time earns the next probe until it has recovered.
 	a.probeAt = 0
 	isDue := a.monitor.IsInBurst() || a.monitor.IsRecovering() && now.Sub(a.pingedAt) < a.detector.Latency.Minimum()+OverdueMargin
-	// The router's own verdict needs no probes, and its level forbids them.
-	if isDue && answer.GetDelayMs() == 0 && !a.load.IsActive(now) {
+	if answer.GetIsLate() || answer.GetDelayMs() != 0 {
+		// The router has said what the probes would find.
+		isDue, a.remainingTestCount = false, 0
+	}
+	// A standby is tested when it is needed.
+	isNeeded := a != s.standby || a.BindingCount > 0 || a.monitor.IsAvoided() || s.ingress != nil && s.ingress.router.isSlow(now)
+	if isDue && isNeeded && !a.load.IsActive(now) {
 		a.probeAt = a.monitor.DrawProbeTime(now, s.Random)
 		s.WakeBy(a.probeAt)
 	}

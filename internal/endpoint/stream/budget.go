@@ -2,6 +2,7 @@ package stream
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/container/fifo"
@@ -38,6 +39,8 @@ type Budget struct {
 
 	used   int64
 	probes liveness.Credit
+	// tolerance follows the lateness that several peers share.
+	tolerance liveness.Tolerance
 	// graceExemptions counts the timeouts that were handled within the grace of Timers.Lateness.
 	graceExemptions liveness.Credit
 	// lingeringCount counts the streams that are closed and have not ended.
@@ -84,10 +87,26 @@ func (b *Budget) takeGraceExemption(now clock.Instant) bool {
 type Account struct {
 	Budget *Budget
 	used   int64
-	// flightSize is the bytes that the streams have in flight. waiters is a FIFO of those that maxAccountFlight stops.
+	// flightSize is the bytes that the streams have in flight. waiters is a FIFO of those that maxAccountFlight stops, or nil before the first.
 	flightSize int
-	waiters    fifo.Queue[*Machine]
+	waiters    *fifo.Queue[*Machine]
 	probes     liveness.Credit
+	// late is nil before the peer's first late answer.
+	late *lateAnswers
+}
+
+// lateAnswers follows the late answers of one peer.
+type lateAnswers struct {
+	lateness clock.Lateness
+	// nextCountAt is as in liveness.Tolerance.RecordLateAnswer.
+	nextCountAt clock.Instant
+}
+
+func (a *Account) countWaiters() int {
+	if a.waiters == nil {
+		return 0
+	}
+	return a.waiters.Len()
 }
 
 func (a *Account) charge(size int) {
@@ -111,6 +130,26 @@ func (a *Account) TruncateData(data []byte) []byte {
 func (a *Account) recordTransmission() {
 	a.probes.RecordSegment(maxEarnedProbes)
 	a.Budget.probes.RecordSegment(maxEarnedProbes)
+}
+
+// recordLateAnswer takes an answer that has missed its timeout by excess, and that no repair has caused.
+// An open also waits for a handshake and a decision, so one alone says nothing about the peer's other answers.
+func (a *Account) recordLateAnswer(now clock.Instant, excess time.Duration, isOpen bool) {
+	if a.late == nil {
+		a.late = new(lateAnswers)
+	}
+	if !isOpen {
+		liveness.RecordExcess(&a.late.lateness, now, excess)
+	}
+	a.Budget.tolerance.RecordLateAnswer(now, &a.late.nextCountAt, excess)
+}
+
+// computeTolerance returns how long after its timeout an answer from the peer is more likely late than lost.
+func (a *Account) computeTolerance(now clock.Instant) time.Duration {
+	if a.late == nil {
+		return a.Budget.tolerance.Grace(now)
+	}
+	return max(a.late.lateness.Grace(now), a.Budget.tolerance.Grace(now))
 }
 
 // takeProbe reports whether both the account and the endpoint can pay for a probe, and charges them.

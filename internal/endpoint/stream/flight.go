@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/container/fifo"
 )
 
 const (
@@ -41,11 +42,14 @@ func (m *Machine) acquireTurn(now clock.Instant) bool {
 	m.chargeFlight(now)
 	account := m.account
 	isExempt := m.sender.flightSize() == 0 && m.sender.buffer.size() <= maxExemptSize
-	if isExempt || (account.flightSize < maxAccountFlight && (m.flight.hasTurn || account.waiters.IsEmpty())) {
+	if isExempt || (account.flightSize < maxAccountFlight && (m.flight.hasTurn || account.countWaiters() == 0)) {
 		return true
 	}
 	if !m.flight.isWaiting {
 		m.flight.isWaiting = true
+		if account.waiters == nil {
+			account.waiters = new(fifo.Queue[*Machine])
+		}
 		account.waiters.Push(m)
 	}
 	return false

@@ -260,6 +260,7 @@ func (m *Machine) applySegment(now clock.Instant, route Route, flags protocol.Fl
 		m.answerAfterEnd(now, route, incoming)
 		return nil
 	}
+	m.judgeAnswer(now, route, incoming)
 	if err := m.receiveAck(now, route, incoming, isNewest); err != nil {
 		return err
 	}
@@ -399,7 +400,7 @@ func (m *Machine) completeSegment(outgoing Segment) Segment {
 func (m *Machine) update(now clock.Instant) {
 	account := m.account
 	m.flush(now)
-	for !account.waiters.IsEmpty() && account.flightSize < maxAccountFlight {
+	for account.countWaiters() > 0 && account.flightSize < maxAccountFlight {
 		waiter := account.waiters.Pop()
 		waiter.flight.isWaiting, waiter.flight.hasTurn = false, true
 		waiter.flush(now)

@@ -51,6 +51,9 @@ type recovery struct {
 	// overdueAt ends the wait that began at armedAt. It is clock.Never if nothing is awaited.
 	overdueAt clock.Instant
 	armedAt   clock.Instant
+	// dueAt is overdueAt before any postponement.
+	dueAt clock.Instant
+	alarm alarm
 	// silentSince is the later of the last segment's arrival and the start of the wait, or 0.
 	silentSince clock.Instant
 	// request is the counter of a segment without data whose echo is awaited, or 0.
@@ -126,12 +129,14 @@ func (m *Machine) updateTimeout(now clock.Instant) {
 		return
 	}
 	timeout := m.computeTimeout(now, wasIdle)
-	backoff := min(timeout<<min(r.timeoutCount, 8), maxProbeInterval)
+	// A probe that nothing has answered has tested every route, and is more likely queued than lost, so it doubles the backoff again.
+	backoff := min(timeout<<min(int(r.timeoutCount)+int(r.pingCount), 8), maxProbeInterval)
 	if !isAwaitingAnswer {
 		backoff = min(timeout<<min(r.idleProbeCount+1, 8), maxIdleProbeInterval)
 	}
 	r.armedAt = now
 	r.overdueAt = now.Add(max(timeout, backoff) + m.computeDeferral())
+	r.dueAt = r.overdueAt
 }
 
 // computeTimeout returns the time after which an answer is overdue, without backoff.
@@ -194,6 +199,10 @@ func (m *Machine) handleTimer(now clock.Instant) {
 // advance acts on the deadlines up to now, and reports whether an answer has become overdue.
 func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 	r := &m.recovery
+	if now >= r.overdueAt && m.isAwaitingAnswer() {
+		m.raiseAlarm()
+		m.applyTolerance(now)
+	}
 	if now >= r.overdueAt {
 		m.applyGrace(now)
 	}
@@ -239,9 +248,9 @@ func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 func (m *Machine) applyGrace(now clock.Instant) {
 	r, budget := &m.recovery, m.account.Budget
 	graceEnd := r.armedAt.Add(budget.Timers.Lateness.Grace(now))
-	isFirstTimeout := m.link == linkAttached && r.timeoutCount == 0 && !r.isDeferred && m.sender.flightSize() > 0
+	isFirstTimeout := m.link == linkAttached && r.timeoutCount == 0 && r.overdueAt == r.dueAt && !r.isDeferred && m.sender.flightSize() > 0
 	if now < graceEnd && (m.isHost || !isFirstTimeout || !budget.takeGraceExemption(now)) {
-		r.overdueAt = graceEnd
+		r.overdueAt = min(graceEnd, now.Add(graceCheckInterval))
 	}
 }
 
@@ -287,6 +296,7 @@ func (m *Machine) probeRoutes(now clock.Instant) {
 	r := &m.recovery
 	r.probe = m.counter + 1
 	r.probedAt = now
+	r.alarm.route = m.route
 	increment(&r.pingCount)
 	if alternate := m.routes.Select(m.route, int(r.timeoutCount-1)); alternate != m.route {
 		// Data is repeated until the current route first answers. From then on it is known to be queued.
@@ -425,8 +435,8 @@ func (m *Machine) HandleRouteFailed(now clock.Instant, route protocol.Route) {
 	m.activate()
 	if m.routes.RecordFailure(now, Route(route)); m.leaveFailedRoute(now) {
 		m.receiver.requestAck(now)
-	} else if m.isOpenFirstOverdue() && m.recovery.pingCount == 0 {
-		// The host replies on one route only, so the repetition that the first timeout withheld is due.
+	} else if m.link == linkOpening && m.recovery.alarm.dueAt != 0 && m.recovery.pingCount == 0 {
+		// The host replies on one route only, so the repetition that has been withheld is due.
 		m.recovery.overdueAt = now
 	}
 	m.update(now)

@@ -65,7 +65,7 @@ func (s *sender) canSend() bool {
 func (s *sender) countFreeBytes(account *Account) int {
 	// The buffer follows what can be in flight, which the peer's window and the account's limit bound too.
 	peerWindow := int(min(s.limit-min(s.limit, s.acked), maxBufferSize))
-	window := max(min(int(s.congestion.window), peerWindow, maxAccountFlight/(account.waiters.Len()+1)), minSegmentSize)
+	window := max(min(int(s.congestion.window), peerWindow, maxAccountFlight/(account.countWaiters()+1)), minSegmentSize)
 	return max(0, min(window+min(2*window, maxSendBacklog), account.computeBufferLimit())-s.buffer.size())
 }
 

@@ -30,6 +30,8 @@ const (
 	// identity no longer has must not exhaust the limit of its successor.
 	maxConnectionCount = 256
 	maxDeviceBatchSize = 4096
+	// announcementBatchSize is the number of Welcomes between two passes over the input.
+	announcementBatchSize = 64
 	// presenceDelay is how long a connect or a disconnect waits for others, and for the device's version and login, to share a report.
 	presenceDelay = 100 * time.Millisecond
 )
@@ -62,6 +64,9 @@ type Server struct {
 	localBindings map[listenerName][]ids.Binding
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
+	// uninformed holds the devices that wait for an announcement. isAnnouncing says that sendAnnouncements is due.
+	uninformed   ordered.Map[*Device, *Device]
+	isAnnouncing bool
 	// catalogIndex is the controllers' as of announced.
 	catalogIndex uint64
 }
@@ -128,6 +133,7 @@ func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool)
 		s.egress.Detach(now, device.host, wasClosedByPeer)
 	}
 	s.devices.Delete(device)
+	s.uninformed.Delete(device)
 	s.pool.RemoveIdentity(ids.Identity(device.identity.IdentityId))
 	s.Timers.ScheduleBy(&s.reportTimer, now.Add(presenceDelay))
 	shared := device.account
@@ -164,6 +170,7 @@ func (s *Server) identifyRequiredRoot() pki.RootID {
 
 // sendWelcome sets the fields of welcome that differ between connections.
 func (d *Device) sendWelcome(requestID uint64, welcome *wirev1.Welcome) {
+	d.server.uninformed.Delete(d)
 	d.hasAnnouncedSession = d.client.HasSession()
 	d.announcedGrantIndex, d.mayHaveLostAccess = d.client.GrantIndex(), false
 	welcome.HasSession, welcome.GrantIndex = new(d.hasAnnouncedSession), d.announcedGrantIndex
@@ -210,8 +217,23 @@ func (s *Server) Announce() {
 	s.announced, s.catalogIndex = welcome, catalogIndex
 	for _, device := range s.devices.Values() {
 		if concernsAll || device.needsViewIndex(hasNewCatalog) {
-			device.sendWelcome(0, welcome)
+			s.uninformed.Set(device, device)
 		}
+	}
+	if !s.isAnnouncing {
+		s.sendAnnouncements(0)
+	}
+}
+
+// sendAnnouncements sends a batch of Welcomes, and the next after the input. Each costs a write, so
+// all at once would stop a large ingress for as long as its lateness, which they may announce, has lasted.
+func (s *Server) sendAnnouncements(clock.Instant) {
+	welcome := s.newWelcome()
+	for count := 0; s.uninformed.Len() > 0 && (count < announcementBatchSize || s.AfterInput == nil); count++ {
+		s.uninformed.Values()[s.uninformed.Len()-1].sendWelcome(0, welcome)
+	}
+	if s.isAnnouncing = s.uninformed.Len() > 0; s.isAnnouncing {
+		s.AfterInput(s.sendAnnouncements)
 	}
 }
 

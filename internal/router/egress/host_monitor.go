@@ -6,6 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/score"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -23,6 +24,10 @@ const (
 	roundTripTolerance = 25 * time.Millisecond
 	// initialProbeCount probes follow each other at score.ProbeInterval, because a slow host looks healthy through a router that has restarted.
 	initialProbeCount = 8
+	// A host whose score is undecided gets quickProbeBurst quick probes, and then quickProbeRate a second. On a busy machine
+	// every host stays undecided, and quick probes of all would outnumber their other frames.
+	quickProbeBurst = 24
+	quickProbeRate  = 2
 	// silenceSampleInterval is the time after which a probe that has failed fails again. Repeated loss stalls a connection for seconds.
 	silenceSampleInterval = 800 * time.Millisecond
 )
@@ -47,6 +52,7 @@ type hostMonitor struct {
 	reachedAt clock.Instant
 	// heardAt is when the host last sent a frame. It counts as full until fullUntil.
 	heardAt, fullUntil clock.Instant
+	quickProbes        liveness.Credit
 	// requestID is that of the last probe and its copies.
 	requestID uint64
 	state     probeState
@@ -115,7 +121,7 @@ func (e *Egress) handleMonitorTimer(now clock.Instant, host *Host) {
 	if monitor.state == probeAnswered {
 		monitor.state = probeAwaited
 		monitor.requestID++
-		e.Timers.Schedule(&monitor.timer, now.Add(monitor.score.Timeout()))
+		e.Timers.Schedule(&monitor.timer, now.Add(monitor.score.Timeout()+e.SharedLateness.Grace(now)))
 		e.sendProbe(host)
 		return
 	}
@@ -155,30 +161,35 @@ func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol
 		return true
 	}
 	// Without a baseline the timeout has said nothing about the host, whose line may only be long.
-	isNewSample := monitor.state == probeAwaited && now >= monitor.fullUntil || monitor.score.Baseline() == 0
-	hasChanged := isNewSample && monitor.score.RecordLatency(now, now.Sub(monitor.dueAt))
+	latency := now.Sub(monitor.dueAt)
+	isExplained := now < monitor.fullUntil || e.SharedLateness.Explains(now, (latency-monitor.score.Baseline())/2)
+	isNewSample := monitor.state == probeAwaited && !isExplained || monitor.score.Baseline() == 0
+	hasChanged := isNewSample && monitor.score.RecordLatency(now, latency)
 	if baseline := monitor.score.Baseline(); (baseline - monitor.roundTrip).Abs() > roundTripTolerance {
 		monitor.roundTrip, hasChanged = baseline, true
 	}
 	if hasChanged {
 		e.announceVerdict(now, host)
 	}
-	interval := host.selectProbeInterval()
+	interval := host.takeProbeInterval(now)
 	monitor.sampledAt, monitor.reachedAt, monitor.openCount = now, monitor.dueAt, 0
 	// A fixed interval could stay in phase with the period of a CPU quota.
 	e.scheduleProbe(host, now.Add(e.DrawDuration(interval/2, interval*3/2)))
 	return true
 }
 
-// selectProbeInterval returns the mean time from an answer to the next probe that no open causes.
-func (h *Host) selectProbeInterval() time.Duration {
+// takeProbeInterval returns the mean time from an answer to the next probe that no open causes.
+func (h *Host) takeProbeInterval(now clock.Instant) time.Duration {
 	switch monitor := &h.monitor; {
 	case monitor.isIdle:
 		return batteryProbeInterval
 	case !slices.ContainsFunc(h.terminators.Values(), func(bound *terminator) bool { return !bound.presence.IsAddressable }):
 		// No dial chooses among such hosts, and a late router would otherwise add up to 20 probes a second for each.
 		return idleProbeInterval
+	case monitor.score.NeedsProbes() && monitor.quickProbes.ComputeDebt(now, quickProbeRate) >= quickProbeBurst:
+		return time.Second / quickProbeRate
 	case monitor.score.NeedsProbes():
+		monitor.quickProbes.RecordProbe(now, quickProbeRate)
 		return score.ProbeInterval / 2
 	case monitor.score.IsAvoided():
 		return avoidedProbeInterval

@@ -38,6 +38,7 @@ type circuit struct {
 	isClosing bool
 	// isAwaited says that the device has sent an open or a repair, and has got nothing since.
 	isAwaited bool
+	repair    repairState
 	// openRequest holds credit of the listener until isRouted.
 	openRequest overload.Request
 	// transitRequest holds the ingress's transitCredit until isRouted. It is zero if the open took no transit router.
@@ -116,7 +117,9 @@ func (c *circuit) sendForward(now clock.Instant, flags protocol.Flags, channel *
 	target := c.listener
 	entry := c.listener.routes
 	isRepair := flags&protocol.FlagRepair != 0
-	if (channel.IsRepeat || isRepair) && t.mayBeQueued(now, c) {
+	if !channel.IsRepeat && flags&(protocol.FlagRepair|protocol.FlagPing) == 0 {
+		c.repair.isObsolete = c.repair.firstAt != 0
+	} else if !c.admitRepair(now) {
 		return
 	}
 	c.sentBytes += uint64(len(segment))
@@ -267,6 +270,7 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 	c.isAwaited = false
 	c.receivedBytes += uint64(len(segment))
 	t.probeCredit.RecordSegment(0)
+	c.judgeAnswer(now, flags, path)
 	if !c.isRouted {
 		c.recordOpenAnswer(now, path)
 	}

@@ -26,6 +26,7 @@ type environment struct {
 	pool          *controllers.Pool
 	links         *link.Table
 	probeCredit   liveness.Credit
+	tolerance     liveness.Tolerance
 	transitCredit transitCredit
 	lastRequestID uint64
 	closeTimes    closeTimes

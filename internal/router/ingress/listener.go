@@ -70,7 +70,7 @@ func (l *listener) deleteIfUnused(now clock.Instant) {
 		l.routes.release(l)
 		l.Timers.Cancel(&l.monitor.timer)
 		if l.isUnreachable() {
-			l.service.setUnreachable(l, false, true)
+			l.service.setUnreachable(now, l, false, true)
 		}
 		// The ticket that removes the listener may still be being stored.
 		l.runAt(now, l.releaseOpens)

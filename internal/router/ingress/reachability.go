@@ -66,12 +66,19 @@ type listenerMonitor struct {
 	absentAt [2]clock.Instant
 	// isExitReported holds NoListener.has_exited of those answers.
 	isExitReported [2]bool
+	// nextCountAt is as in liveness.Tolerance.RecordLateAnswer.
+	nextCountAt clock.Instant
 	// heldOpens wait for the result of a probe.
 	heldOpens []func(now clock.Instant)
 }
 
 // computeTimeout returns the time after which an answer is overdue. roundTrip ends at the egress.
 func (l *listener) computeTimeout(now clock.Instant, roundTrip time.Duration) time.Duration {
+	return l.computeUsualTimeout(now, roundTrip) + l.tolerance.Grace(now)
+}
+
+// computeUsualTimeout is computeTimeout while few answers are late.
+func (l *listener) computeUsualTimeout(now clock.Instant, roundTrip time.Duration) time.Duration {
 	margin := answerMargin
 	if !l.isRetained && l.isKnownLate(now) {
 		margin = lateAnswerMargin
@@ -389,7 +396,7 @@ func (l *listener) setReachability(now clock.Instant, state reachability) {
 		l.monitor.state, l.monitor.changedAt = state, now
 		// Devices do not distinguish listenerCutOff from listenerAbsent.
 		if min(previous, state) < listenerCutOff {
-			l.service.setUnreachable(l, l.isUnreachable(), false)
+			l.service.setUnreachable(now, l, l.isUnreachable(), false)
 		}
 		l.service.giveUpOpens()
 		if state == listenerReachable {

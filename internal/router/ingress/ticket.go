@@ -198,8 +198,8 @@ func (l *listener) moveToService(now clock.Instant, successor *service) {
 	// The listener has yet to acknowledge the ends of circuits.
 	l.service = successor
 	if l.isUnreachable() {
-		previous.setUnreachable(l, false, true)
-		successor.setUnreachable(l, true, false)
+		previous.setUnreachable(now, l, false, true)
+		successor.setUnreachable(now, l, true, false)
 	}
 }
 

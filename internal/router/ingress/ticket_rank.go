@@ -61,7 +61,8 @@ func (s *service) rankListeners(now clock.Instant) {
 		priorities = append(priorities, listed.computePriority())
 		// A frame from the listener overrules the controllers, so computeRank adds this.
 		priorities[index].Class &^= discovery.Offline
-		if listed.avoidance.update(now, priorities[index].IsSlow, listed.hasSlowRecord()) {
+		// A sole listener gets every dial, however slow it is.
+		if listed.avoidance.update(now, priorities[index].IsSlow, listed.hasSlowRecord()) && len(s.listeners) > 1 {
 			s.outdateOffers()
 		}
 		if now < listed.routes.demotedUntil && !listed.isUnreachable() {

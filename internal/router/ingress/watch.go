@@ -3,6 +3,7 @@ package ingress
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
@@ -21,7 +22,21 @@ type serviceWatch struct {
 	offerHolders ordered.Map[*Client, *Client]
 	// missingAt holds when a controller last found a listener offline that the ticket lacks. That answer serves every device for sweepInterval.
 	missingAt bindingTimes
+	// nextNoticeAt is the earliest time of the next notice to all watchers. pendingNotice is nil unless one waits for it.
+	nextNoticeAt  clock.Instant
+	pendingNotice *pendingNotice
 }
+
+type pendingNotice struct{ hasNewTicket bool }
+
+const (
+	// noticeInterval, for each watcher, separates two notices to all, up to maxNoticeInterval. Lateness makes many listeners
+	// silent in turn, and a notice of each to every watcher would cost far more than the traffic that they carry.
+	noticeInterval    = time.Millisecond
+	maxNoticeInterval = 250 * time.Millisecond
+	// minPacedWatcherCount is the number of watchers from which that applies.
+	minPacedWatcherCount = 8
+)
 
 func (s *service) describeReachability() *wirev1.Reachability {
 	described := &wirev1.Reachability{ServiceId: uint32(s.id), Host: s.host}
@@ -58,9 +73,30 @@ func (s *service) notifyClients(hasNewTicket bool, clients ...*Client) {
 			client.conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Reachability{Reachability: notice}})
 		}
 	}
-	if len(s.unreachable) == 0 {
+	if len(s.unreachable) == 0 && s.pendingNotice == nil {
 		s.watchers = ordered.Map[*Client, *Client]{}
 	}
+}
+
+// notifyWatchers sends the present state now, or the state at nextNoticeAt then.
+func (s *service) notifyWatchers(now clock.Instant, hasNewTicket bool) {
+	if s.pendingNotice != nil {
+		s.pendingNotice.hasNewTicket = s.pendingNotice.hasNewTicket || hasNewTicket
+		return
+	}
+	if now < s.nextNoticeAt {
+		pending := &pendingNotice{hasNewTicket}
+		s.pendingNotice = pending
+		s.cache.runAt(s.nextNoticeAt, func(now clock.Instant) {
+			s.pendingNotice = nil
+			s.notifyWatchers(now, pending.hasNewTicket)
+		})
+		return
+	}
+	if count := s.watchers.Len(); count >= minPacedWatcherCount {
+		s.nextNoticeAt = now.Add(min(time.Duration(count)*noticeInterval, maxNoticeInterval))
+	}
+	s.notifyClients(hasNewTicket, s.watchers.Values()...)
 }
 
 // warnClient tells client which listeners are unreachable, unless it knows.
@@ -72,7 +108,7 @@ func (s *service) warnClient(client *Client) {
 }
 
 // setUnreachable tells the watchers, and the devices that wait for target. One with only idle streams is told when it next sends.
-func (s *service) setUnreachable(target *listener, isUnreachable, hasNewTicket bool) {
+func (s *service) setUnreachable(now clock.Instant, target *listener, isUnreachable, hasNewTicket bool) {
 	s.unreachable = slices.DeleteFunc(s.unreachable, func(other *listener) bool { return other == target })
 	if isUnreachable {
 		s.unreachable = append(s.unreachable, target)
@@ -86,7 +122,7 @@ func (s *service) setUnreachable(target *listener, isUnreachable, hasNewTicket b
 	if !isUnreachable || !target.isRetained {
 		s.outdateOffersOf(s.offerHolders.Select(func(holder *Client) bool { return !s.watchers.Has(holder) }))
 	}
-	s.notifyClients(hasNewTicket, s.watchers.Values()...)
+	s.notifyWatchers(now, hasNewTicket)
 }
 
 // announceIfOffered tells the watchers that a listener which the ticket could not offer has become usable.
@@ -104,7 +140,8 @@ func (s *service) sweepWatch(now clock.Instant) {
 		}
 	}
 	maps.DeleteFunc(s.missingAt, func(_ ids.Binding, missingAt clock.Instant) bool { return now.Sub(missingAt) >= protocol.AuditInterval })
-	for _, ended := range s.watchers.Select(func(client *Client) bool { return client.isDetached || len(s.unreachable)+len(s.missingAt) == 0 }) {
+	isSettled := len(s.unreachable)+len(s.missingAt) == 0 && s.pendingNotice == nil
+	for _, ended := range s.watchers.Select(func(client *Client) bool { return client.isDetached || isSettled }) {
 		s.watchers.Delete(ended)
 	}
 	for _, ended := range s.offerHolders.Select(func(client *Client) bool { return client.isDetached }) {

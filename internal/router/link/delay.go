@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -66,6 +67,26 @@ func (l *Link) scoreAnswer(now, sentAt clock.Instant) {
 	if l.isUp {
 		t.handler.HandleLinkDelay(now, l.describe())
 	}
+}
+
+// UpdateSharedLateness records the grace that over half of the neighbors have reported. Only heartbeats carry that, so it also asks for them.
+func (t *Table) UpdateSharedLateness(now clock.Instant) {
+	var graces []time.Duration
+	for _, link := range t.links.Values() {
+		if !link.isUp {
+			continue
+		}
+		lateness := link.peerLateness
+		if link.answerDueAt != 0 && link.conn.LastReceived() < link.probedAt {
+			// Timers follow the input, so an answer in time would have been read.
+			lateness.Record(now, now.Sub(link.probedAt)-link.roundTrip)
+		}
+		graces = append(graces, lateness.Grace(now))
+	}
+	if slices.Sort(graces); len(graces) > 0 {
+		t.SharedLateness.RecordGrace(now, graces[(len(graces)-1)/2])
+	}
+	t.ProbeLinks(now)
 }
 
 // ListSlowPeers returns the routers whose links are slow.

@@ -42,9 +42,14 @@ type Environment struct {
 	// ReaderLateness is the wait of the links' frames after their read. A reader waits for the processor and the lock
 	// once for each frame, so it can be far later than a timer.
 	ReaderLateness clock.Lateness
+	// SharedLateness is the lateness that most neighbors report. It is no reason to avoid this router or its hosts: the
+	// others are no faster, and the notices, tests and moves would make all of them later.
+	SharedLateness clock.Lateness
 	// DelayMs and IsLate are as in Welcome.
 	DelayMs uint32
 	IsLate  bool
+	// AfterInput paces work that is proportional to the router's devices.
+	AfterInput overload.AfterInput
 	// Scheduler admits opens, and requests to controllers.
 	Scheduler overload.Scheduler
 	// IdleResumptions admits the opens of idle streams that move to this ingress. They must all be served, so refusing

@@ -26,7 +26,10 @@ func (n *Node) watchStalls(now clock.Instant) {
 		if n.Scheduler.TakeLoad(now).GetIntervalUs() != 0 || n.measureRound(now) > 0 {
 			queueDelay = maxQueueDelay
 		}
-		if n.stalls.RecordProbe(now, dueAt, queueDelay) {
+		if n.Timers.Lateness.Grace(now) > 0 {
+			n.Links.UpdateSharedLateness(now)
+		}
+		if n.stalls.RecordProbe(now, dueAt, max(queueDelay, n.SharedLateness.Peak(now))) {
 			n.updateDelay(now)
 		}
 		interval := stallCheckInterval

@@ -65,7 +65,7 @@ type Usage struct {
 
 // Node is one start of a router. It is not safe for concurrent use. Its owner calls
 // the methods of Pool, Links and Devices as connections open, deliver and close, and
-// calls Advance at Timers.Deadline. After each such call it calls Advance or Links.DeliverLocalFrames.
+// calls RecordLateness and fires the timers at Timers.Deadline. After each such step it calls Links.DeliverLocalFrames.
 type Node struct {
 	machine.Environment
 	Pool    *controllers.Pool
@@ -75,7 +75,7 @@ type Node struct {
 	Devices *edge.Server
 	// Handshakes admits the TLS handshakes of devices, by source address. Its turns alternate with those of Scheduler, so neither starves.
 	Handshakes overload.Scheduler
-	// Hosted is nil unless the owner has set it before the first Advance.
+	// Hosted is nil unless the owner has set it before the first timer.
 	Hosted HostedTrust
 	// Usage is from the last heartbeat.
 	Usage Usage
@@ -91,7 +91,7 @@ type Node struct {
 
 // New returns a Node with no connections, configured from options.State.
 func New(now clock.Instant, options Options) *Node {
-	n := &Node{Environment: machine.Environment{Settings: options.Settings}, handleConfig: options.HandleConfig, handleControllerAddresses: options.HandleControllerAddresses}
+	n := &Node{Environment: machine.Environment{Settings: options.Settings, AfterInput: options.AfterInput}, handleConfig: options.HandleConfig, handleControllerAddresses: options.HandleControllerAddresses}
 	newScheduler := func(minTurnLength int, minRate float64, round time.Duration, countsStalls bool) overload.Scheduler {
 		return overload.NewScheduler(overload.Config{
 			Node: fmt.Sprintf("router %q", options.Name), MinTurnLength: minTurnLength, RoundDuration: round, MaxRoundDuration: 3 * round,
@@ -113,17 +113,10 @@ func New(now clock.Instant, options Options) *Node {
 	return n
 }
 
-// Advance runs the timers that are due, and delivers the frames that the router sent to itself.
-func (n *Node) Advance(now clock.Instant) {
+// RecordLateness precedes the timers that are due. They can overtake the input of the present round.
+func (n *Node) RecordLateness(now clock.Instant) {
 	n.Timers.Lateness.Record(now, n.measureRound(now))
-	n.IsLate = n.Timers.Lateness.Explains(now, score.MaxDelay/2)
-	for {
-		n.Links.DeliverLocalFrames(now)
-		if n.Timers.Deadline() > now {
-			return
-		}
-		n.Timers.Advance(now)
-	}
+	n.IsLate = n.Timers.Lateness.Explains(now, score.LateDelay)
 }
 
 func (n *Node) measureRound(now clock.Instant) time.Duration {

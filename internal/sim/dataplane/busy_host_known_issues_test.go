@@ -32,11 +32,10 @@ func (s *script) measureLongestDelay(established []*transfer, duration time.Dura
 }
 
 // See journal/host-backlog.md.
-func TestKnownIssueStreamsOfBusyHostStaySlowAfterStall(t *testing.T) {
+func TestStreamsOfBusyHostRecoverFromItsStall(t *testing.T) {
 	const stallDuration = 1500 * time.Millisecond
-	var s *script
 	measureDelayAfterStall := func(utilization float64) time.Duration {
-		s = newLoadScript(t)
+		s := newLoadScript(t)
 		established := s.openMessageStreams()
 		s.host.cpu.frameCost = time.Duration(utilization * float64(time.Second) / float64(s.host.cpu.frameCount))
 		if delay := s.measureLongestDelay(established, 2*time.Second); delay > overloadStallBound {
@@ -49,8 +48,9 @@ func TestKnownIssueStreamsOfBusyHostStaySlowAfterStall(t *testing.T) {
 	if delay := measureDelayAfterStall(0.1); delay > overloadStallBound {
 		t.Fatalf("delay=%s at a host with spare CPU, expected at most %s", delay, overloadStallBound)
 	}
-	delay := measureDelayAfterStall(0.66)
-	s.expectFailure(delay > overloadStallBound, "1s after a busy host's stall has ended, its streams have delay=%s", delay)
+	if delay := measureDelayAfterStall(0.66); delay > overloadStallBound {
+		t.Errorf("delay=%s at a busy host 1s after its stall, expected at most %s", delay, overloadStallBound)
+	}
 }
 
 func TestKnownIssueSmallMessagesFillLineOfHost(t *testing.T) {

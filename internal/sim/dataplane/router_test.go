@@ -80,7 +80,12 @@ func (r *router) startNode(now clock.Instant) {
 		AfterInput: r.runAfterInput, State: r.disk, Observer: r.observeEvent, HandleConfig: r.handleConfig,
 	})
 	r.timers = &r.node.Timers
-	r.advance = r.node.Advance
+	r.advance = func(now clock.Instant) {
+		r.node.RecordLateness(now)
+		for r.node.Links.DeliverLocalFrames(now); r.timers.Deadline() <= now; r.node.Links.DeliverLocalFrames(now) {
+			r.timers.Advance(now)
+		}
+	}
 	r.accept = r.acceptConnection
 	r.handleConfig(r.disk.Config(), true)
 	for _, c := range r.controllers {

@@ -112,34 +112,20 @@ func TestOpensThatFillLineOfHostStallNoStream(t *testing.T) {
 	}
 }
 
+// See journal/bugs/own-dials-stall-streams.md.
 func TestDialsOfClientWithoutCPUDoNotStallItsStreams(t *testing.T) {
-	s := newScript(t)
-	s.limitCapacity(smallCapacity, s.client.process)
-	s.disableLoadCheck()
-	established := s.openBusyStreams()
-	s.offerLoad(s.clients, 10*smallCapacity, 2*time.Second)
-	s.runFor(20 * time.Second)
-	if count := countStalled(established); count > 0 {
-		t.Errorf("stalled_count=%d, expected 0", count)
-	}
-}
-
-// About one seed in ten shows it. See journal/bugs/own-dials-stall-streams.md.
-func TestKnownIssueDialsOfClientWithoutCPUSometimesStallItsStreams(t *testing.T) {
-	var s *script
-	seed, stalledCount := 0, 0
-	for stalledCount == 0 && seed < 100 {
-		seed++
+	for seed := 1; seed <= 30; seed++ {
 		t.Setenv("HOLDFAST_SEED", strconv.Itoa(seed))
-		s = newScript(t)
+		s := newScript(t)
 		s.limitCapacity(smallCapacity, s.client.process)
 		s.disableLoadCheck()
 		established := s.openBusyStreams()
 		s.offerLoad(s.clients, 10*smallCapacity, 2*time.Second)
 		s.runFor(20 * time.Second)
-		stalledCount = countStalled(established)
+		if count := countStalled(established); count > 0 {
+			t.Errorf("stalled_count=%d with seed=%d, expected 0", count, seed)
+		}
 	}
-	s.expectFailure(stalledCount > 0, "a client's own dials delay stalled_count=%d of its streams by over 2 s with seed=%d", stalledCount, seed)
 }
 
 // moveHerd moves 400 streams of 20 clients to an ingress that needs frameCost for each frame, and returns them.

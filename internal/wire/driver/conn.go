@@ -49,7 +49,12 @@ func (c *Conn) SendMessage(flow protocol.Flow, flags protocol.Flags, message pro
 }
 
 // RunAsReader is Driver.Run for the goroutine that reads c. What it sends for the frames of one read shares one write.
-func (c *Conn) RunAsReader(function func(now clock.Instant)) {
+// It waits for the lock in group, unless that is nil.
+func (c *Conn) RunAsReader(group *ReaderGroup, function func(now clock.Instant)) {
+	if group != nil {
+		group.turn.Lock()
+		defer group.turn.Unlock()
+	}
 	c.driver.Lock()
 	defer c.driver.Unlock()
 	c.driver.UseBatch(c.ReaderBatch())

@@ -28,10 +28,12 @@ var batchPool = sync.Pool{New: func() any { return &transport.Batch{} }}
 // Config describes a state machine. Every field is optional, and the functions run with the lock held.
 type Config struct {
 	Timers *clock.Queue
-	// Advance fires the timers that are due. The default stops after maxTimerHold, and continues in another hold.
-	Advance func(now clock.Instant)
+	// BeforeTimers starts each hold that fires timers. Such a hold stops after maxTimerHold, and another continues.
+	BeforeTimers func(now clock.Instant)
 	// BeforeUnlock ends each hold of the lock.
 	BeforeUnlock func(now clock.Instant)
+	// ReadSlots is that of the connections whose input AfterInput must also wait for.
+	ReadSlots transport.ReadSlots
 	// IsEndpoint says that the goroutines of each stream take the lock, which is then a spinMutex.
 	IsEndpoint bool
 }
@@ -69,9 +71,6 @@ func New(config Config) *Driver {
 		d.mutex = newSpinMutex()
 	}
 	d.config.Timers = cmp.Or(config.Timers, new(clock.Queue))
-	if config.Advance == nil {
-		d.config.Advance = d.advanceBriefly
-	}
 	d.alarm = newAlarm(func() { d.Run(d.handleAlarm) })
 	return d
 }
@@ -154,6 +153,9 @@ func (d *Driver) AfterInput(run func(now clock.Instant)) {
 	deadline, slots := d.now.Add(maxTurnDelay), d.workerSlots
 	go func() {
 		overload.AwaitInput()
+		if d.config.ReadSlots != nil {
+			d.config.ReadSlots.AwaitReaders()
+		}
 		if slots != nil {
 			slots <- struct{}{}
 			<-slots
@@ -173,9 +175,13 @@ func (d *Driver) AfterInput(run func(now clock.Instant)) {
 // handleAlarm is the only step that fires timers, so that they follow the input that was waiting.
 func (d *Driver) handleAlarm(now clock.Instant) {
 	d.config.Timers.Lateness.Record(now, d.alarm.acknowledge(now))
-	if !d.isClosed {
-		d.config.Advance(now)
+	if d.isClosed {
+		return
 	}
+	if d.config.BeforeTimers != nil {
+		d.config.BeforeTimers(now)
+	}
+	d.advanceBriefly(now)
 }
 
 func (d *Driver) advanceBriefly(lockedAt clock.Instant) {

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 func TestTurnFollowsOffloadedWork(t *testing.T) {
@@ -91,4 +93,27 @@ func TestGroupKeepsItsTurnWhileItHoldsTheLock(t *testing.T) {
 		})
 	}
 	holders.Wait()
+}
+
+// A link's reader then waits for one device's frame, and not for a frame of each.
+func TestOneReaderOfGroupWaitsForLock(t *testing.T) {
+	const readerCount = 100
+	d, group := New(Config{}), NewReaderGroup()
+	defer d.Close()
+	var readers sync.WaitGroup
+	d.Lock()
+	for range readerCount {
+		near, far := net.Pipe()
+		defer far.Close()
+		conn := d.NewConn(near, transport.Limits{})
+		readers.Go(func() { conn.RunAsReader(group, func(clock.Instant) {}) })
+	}
+	for group.turn.parkedCount.Load()+d.waiterCount.Load() < readerCount {
+		time.Sleep(time.Millisecond)
+	}
+	if count := d.waiterCount.Load(); count != 1 {
+		t.Errorf("waiter_count=%d, expected 1", count)
+	}
+	d.Unlock()
+	readers.Wait()
 }

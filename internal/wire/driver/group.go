@@ -39,3 +39,10 @@ func (d *Driver) GetOrCreateGroup(identity ids.Identity) *Group {
 	}
 	return d.groups[index]
 }
+
+// ReaderGroup is the readers of thousands of connections, of which at most one waits for the Driver's lock. A running reader
+// goes first, and so handles the frames of one read together. In order of arrival, each frame would wait for one of every other connection.
+type ReaderGroup struct{ turn *spinMutex }
+
+// NewReaderGroup returns a group with no reader.
+func NewReaderGroup() *ReaderGroup { return &ReaderGroup{newSpinMutex()} }

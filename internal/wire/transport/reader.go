@@ -99,7 +99,7 @@ func (c *Conn) ReadFrames(handleFrame func(Frame) error) (err error) {
 		}
 	}
 	c.reader.batch.Flush()
-	if c.split != nil {
+	if c.socket.releaseSlot(); c.split != nil {
 		err = c.split.endDeliveries(err)
 	}
 	c.Close()

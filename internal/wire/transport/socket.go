@@ -70,6 +70,9 @@ type socket struct {
 	readCount int
 	// hasMoreInput says that the last read without raw filled the small buffer of TLS.
 	hasMoreInput bool
+	// slots is nil unless Conn.UseReadSlots was called. hasSlot says that the reader holds one.
+	slots   ReadSlots
+	hasSlot atomic.Bool
 
 	// mutex guards unflushed, because TLS also writes from its Read, which then waits for a blocked flush. It is a leaf in every lock order.
 	mutex     sync.Mutex
@@ -128,15 +131,17 @@ func (s *socket) Read(output []byte) (size int, err error) {
 	}
 	if len(s.input.bytes) == 0 {
 		s.owner.prepareRead()
-		if s.raw == nil {
+		if s.releaseSlot(); s.raw == nil {
 			size, err = s.Conn.Read(output)
 			s.hasMoreInput = size == len(output)
 			s.recordReceipt(size)
+			s.acquireSlot()
 			return size, err
 		}
 		if err := s.raw.Read(s.readInput); err != nil || s.readError != nil {
 			return 0, cmp.Or(err, s.readError)
 		}
+		s.acquireSlot()
 	}
 	size = copy(output, s.input.bytes)
 	s.input.consume(size)
@@ -191,7 +196,11 @@ func (s *socket) Write(data []byte) (int, error) {
 		}
 		return s.Conn.Write(data)
 	}
-	s.mutex.Lock()
+	if !s.mutex.TryLock() {
+		// This is the reader, and the flush that it waits for ends only if the peer reads.
+		s.releaseSlot()
+		s.mutex.Lock()
+	}
 	defer s.mutex.Unlock()
 	if size := len(s.unflushed.bytes); size > maxUnflushedSize {
 		return 0, fmt.Errorf("%w: unflushed_size=%d limit=%d", ErrQueueFull, size, maxUnflushedSize)
