@@ -260,7 +260,7 @@ func (l *listener) findCloseDeadline() (closeAt clock.Instant, newReason func() 
 	switch {
 	case l.hasCircuits() && l.hasExited() && (l.isOffline() && !l.isOmitted || l.host != 0 && !l.pool.IsAvailable()):
 		return l.monitor.changedAt.Add(exitedTimeout), newExitedError
-	case !l.isOffline() || !l.hasCircuits() || l.isOmitted:
+	case !l.isOffline() || !l.hasCircuits() || l.isOmitted || l.service.isAbsenceUnproven():
 		return clock.Never, nil
 	}
 	// After CIRCUIT_LOST the client would wait as long again for the same listener.

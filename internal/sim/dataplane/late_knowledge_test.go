@@ -14,6 +14,23 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
+func TestMinorityEndsNoResumableStream(t *testing.T) {
+	s := newScript(t)
+	opened := s.openResumableStream(protocol.MaxResumeTimeout)
+	opened.client.write(100)
+	s.runFor(time.Second)
+	minority := append(s.listRouters(1, 2, 5), s.controllers[1].process, s.client.process)
+	majority := s.listProcesses(func(p *process) bool { return !slices.Contains(minority, p) })
+	rejoin, heal := s.controllers[1].isolate(), s.cut(minority, majority, false)
+	opened.client.write(100)
+	if s.runFor(3 * time.Minute); opened.client.err != nil {
+		t.Fatalf("the client has reset the stream: %v", opened.client.err)
+	}
+	rejoin()
+	heal()
+	s.expectDelivery(opened.client, time.Minute)
+}
+
 func TestOpenStreamTakesRaisedResumeTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
 		newScript  func(*testing.T, ...func(*script)) *script
