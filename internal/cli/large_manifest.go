@@ -22,15 +22,25 @@ const (
 	requestOverhead = 1 << 10
 )
 
-func fitsOneRequest(transaction *apiv1.Transaction) bool {
-	return countOperations(transaction)+len(transaction.Deletes) <= store.MaxOperations && transaction.SizeVT() <= apicodec.MaxApplyRequestSize-requestOverhead
+// checkRequestLimits returns why a controller would refuse transaction as too large.
+func checkRequestLimits(transaction *apiv1.Transaction) error {
+	const maxSize = apicodec.MaxApplyRequestSize - requestOverhead
+	if count, size := countOperations(transaction)+len(transaction.Deletes), transaction.SizeVT(); count > store.MaxOperations || size > maxSize {
+		return fmt.Errorf("the transaction has operation_count=%d and %d bytes, expected at most %d and %d", count, size, store.MaxOperations, maxSize)
+	}
+	request := &apiv1.ApplyRequest{Transaction: transaction}
+	content, err := request.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return apicodec.CheckBinaryFields(content, request.ProtoReflect().Descriptor())
 }
 
 // sendManifest is sendTransaction. If the transaction is too large, it sends only the differences, still as one
 // transaction, on condition that the configuration is the one that they were computed from.
 func sendManifest(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
 	aliases := manifest.ShortenSources(request.Transaction)
-	if fitsOneRequest(request.Transaction) {
+	if checkRequestLimits(request.Transaction) == nil {
 		return sendTransaction(ctx, api, request, aliases)
 	}
 	contentHash, err := apicodec.HashTransaction(request.Transaction)
@@ -98,9 +108,8 @@ func finishReduction(reduction *manifest.Reduction, index uint64, request *apiv1
 	if reduced, omittedCount, err = reduction.Finish(); err != nil {
 		return nil, 0, err
 	}
-	if !fitsOneRequest(reduced) {
-		return nil, 0, apierror.New(apierror.InvalidArgument, "without %d unchanged identities the transaction has operation_count=%d and %d bytes, expected at most %d and %d",
-			omittedCount, countOperations(reduced)+len(reduced.Deletes), reduced.SizeVT(), store.MaxOperations, apicodec.MaxApplyRequestSize-requestOverhead)
+	if err := checkRequestLimits(reduced); err != nil {
+		return nil, 0, apierror.New(apierror.InvalidArgument, "without %d unchanged identities %v", omittedCount, err)
 	}
 	// A condition on an earlier index implies that on index.
 	if reduced.ExpectedIndex = request.Transaction.ExpectedIndex; !request.DryRun {

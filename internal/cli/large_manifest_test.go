@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,6 +25,16 @@ func TestRepeatOfLargeApplyWithoutQuorumKeepsOutcomeUnknown(t *testing.T) {
 		_, err := sendManifest(t.Context(), api, &apiv1.ApplyRequest{RequestId: requestID, Transaction: large})
 		if err == nil || errors.Is(err, apierror.OutcomeUnknown) != isUnknown {
 			t.Errorf("request_id=%s: error = %v, expected is_outcome_unknown=%t", requestID, err, isUnknown)
+		}
+	}
+}
+
+func TestTransactionWithTooManyListElementsNeedsAReduction(t *testing.T) {
+	identity := store.NewObject(&apiv1.Identity{Name: "scanner", Attributes: slices.Repeat([]string{"a"}, 20)})
+	for identityCount, expectsError := range map[int]bool{280_000: false, 290_000: true} {
+		err := checkRequestLimits(&apiv1.Transaction{Puts: slices.Repeat([]*apiv1.Object{identity}, identityCount)})
+		if (err != nil) != expectsError {
+			t.Errorf("identity_count=%d: error = %v, expected one: %t", identityCount, err, expectsError)
 		}
 	}
 }
