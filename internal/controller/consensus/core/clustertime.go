@@ -281,15 +281,20 @@ func (c *Core) coldStartTime() {
 	if c.time.hasWallConflict {
 		return
 	}
+	// A restored directory holds no renewal.
+	floor := max(c.disk.metadata.Renewal.GetTimeNs(), c.served.LastWrite.GetTimeMs()*int64(time.Millisecond))
+	isWitnessed := !isUnconfirmed && c.confirmsOutageDuration(walls, start, floor)
+	// A clock below floor is wrong. One that confirms it can move the start forward by less than maxClockDisagreement.
+	if i, _ := slices.BinarySearch(walls, floor); start < floor && i < len(walls) && confirmEachOther(walls[i], start) {
+		start = walls[i]
+	}
 	if routerTime := c.time.origin + int64(c.now); c.time.source == timeFromRouters &&
 		(len(walls) < 3 || confirmEachOther(routerTime, start)) {
 		start = routerTime
 	}
-	if isWitnessed := c.time.source == timeFromRouters || len(walls) > 1 && !isUnconfirmed; isRestart && !isWitnessed {
+	if isRestart && !isWitnessed && c.time.source != timeFromRouters {
 		c.requireKeyRevocation("no router or second wall clock confirms how long the cluster was off")
 	}
-	// A restored directory holds no renewal.
-	floor := max(c.disk.metadata.Renewal.GetTimeNs(), c.served.LastWrite.GetTimeMs()*int64(time.Millisecond))
 	c.time.origin, c.time.source = max(start, floor)-int64(c.now), timeFromCluster
 	c.config.Logger.Info("cluster time started", "time", time.Unix(0, c.getClusterTime()).UTC())
 }

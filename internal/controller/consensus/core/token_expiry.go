@@ -92,20 +92,48 @@ func (c *Core) requestKeyRevocation() {
 	}
 }
 
-// suspectLostTime compares the first cluster time after a reboot with what the wall clock has counted since the stored renewal.
-func (c *Core) suspectLostTime() {
+// measureLostTime returns how much more this member's wall clock has counted since the stored renewal
+// than a cluster time that is now clusterTime, or 0 if clock error explains that.
+func (c *Core) measureLostTime(clusterTime int64) time.Duration {
 	stored := c.disk.metadata.Renewal
-	if stored.GetWallNs() == 0 {
-		return
+	wallAge, age := time.Duration(c.config.Clock.Wall().UnixNano()-stored.GetWallNs()), time.Duration(clusterTime-stored.GetTimeNs())
+	if stored.GetWallNs() == 0 || !exceedsClockError(wallAge-age, wallAge) {
+		return 0
 	}
-	wallAge, age := time.Duration(c.config.Clock.Wall().UnixNano()-stored.WallNs), time.Duration(c.getClusterTime()-stored.TimeNs)
-	if exceedsClockError(wallAge-age, wallAge) {
-		c.disk.metadata.SuspectedLostTimeNs = int64(wallAge - age)
+	return wallAge - age
+}
+
+func isAheadOf(wall, clusterTime int64) bool { return time.Duration(wall-clusterTime) > maxLostTime }
+
+// contradictsTime reports whether walls are ahead of clusterTime, other than one that two others outvote.
+func contradictsTime(walls []int64, clusterTime int64) bool {
+	aheadCount := 0
+	for _, wall := range walls {
+		if isAheadOf(wall, clusterTime) {
+			aheadCount++
+		}
+	}
+	return aheadCount > 1 || aheadCount == 1 && len(walls) <= 2
+}
+
+// confirmsOutageDuration reports whether walls show that a cold start at their median loses no time. floor is the last known cluster time.
+func (c *Core) confirmsOutageDuration(walls []int64, median, floor int64) bool {
+	if len(walls) < 2 || median < floor || contradictsTime(walls, median) {
+		return false
+	}
+	// If a clock that is not fast has counted more, cluster time was ahead of the wall clocks before the outage.
+	return isAheadOf(c.config.Clock.Wall().UnixNano(), median) || c.measureLostTime(median) == 0
+}
+
+// suspectLostTime takes the first cluster time after a reboot.
+func (c *Core) suspectLostTime() {
+	if lost := c.measureLostTime(c.getClusterTime()); lost != 0 {
+		c.disk.metadata.SuspectedLostTimeNs = int64(lost)
 		c.markMetadataDirty()
 	}
 }
 
-// judgeLostTime acts on suspectLostTime, unless most wall clocks contradict this member's.
+// judgeLostTime acts on suspectLostTime, unless the other wall clocks outvote this member's.
 func (c *Core) judgeLostTime() {
 	suspicion := time.Duration(c.disk.metadata.SuspectedLostTimeNs)
 	if suspicion == 0 || c.uptime < witnessWait || c.election.leader == raft.None {
@@ -113,13 +141,7 @@ func (c *Core) judgeLostTime() {
 	}
 	c.disk.metadata.SuspectedLostTimeNs = 0
 	c.markMetadataDirty()
-	walls, aheadCount := c.listWalls(), 0
-	for _, wall := range walls {
-		if time.Duration(wall-c.getClusterTime()) > maxLostTime {
-			aheadCount++
-		}
-	}
-	if 2*aheadCount >= len(walls) {
+	if contradictsTime(c.listWalls(), c.getClusterTime()) {
 		c.requireKeyRevocation("cluster time has counted less than this controller's wall clock since its reboot", "difference", suspicion.Round(time.Millisecond))
 	}
 }

@@ -242,3 +242,39 @@ func TestRestartKeepsAPostponedRevocation(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowWallClocksAtAColdStartExtendNoToken(t *testing.T) {
+	const downtime = 25 * time.Second
+	for name, wallOffsets := range map[string][]time.Duration{
+		"the first of two is below the last renewal":  {-40 * time.Second, 0},
+		"the second of two is below the last renewal": {0, -40 * time.Second},
+		"the second of two is slightly slow":          {0, -15 * time.Second},
+		"a majority is below the last renewal":        {-time.Hour, -time.Hour, -time.Hour, 0, 0},
+		"a majority is slightly slow":                 {-15 * time.Second, -15 * time.Second, -15 * time.Second, 0, 0},
+		"all are below the last renewal":              {-time.Hour, -time.Hour, -time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startMembers(len(wallOffsets))
+			token := w.machines[0].process.issueToken()
+			w.rebootAll(downtime, 0)
+			for i, m := range w.machines {
+				m.wallOffset = wallOffsets[i]
+			}
+			w.advance(max(token.trueExpiry-w.now, 10*time.Second))
+			w.presentToken(t, token, time.Second, w.machines...)
+		})
+	}
+}
+
+func TestClusterTimeAheadOfTheWallClocksExtendsNoTokenAtAColdStart(t *testing.T) {
+	const wallOffset = -15 * time.Second
+	w := startThreeMembers()
+	for _, m := range w.machines {
+		m.wallOffset = wallOffset
+	}
+	w.advance(2 * time.Second)
+	token := w.machines[0].process.issueToken()
+	w.rebootAll(25*time.Second, wallOffset)
+	w.advance(max(token.trueExpiry-w.now, 10*time.Second))
+	w.presentToken(t, token, time.Second, w.machines...)
+}
