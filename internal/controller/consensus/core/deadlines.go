@@ -20,6 +20,10 @@ const (
 	inFlightTimeout = 600 * time.Millisecond
 	// slowQuorumTimeout replaces both while the leader and a majority are heard.
 	slowQuorumTimeout = 650 * time.Millisecond
+	// coveredRoundDuration is the longest ReadIndex round that these timeouts cover with a margin for jitter.
+	coveredRoundDuration = 350 * time.Millisecond
+	// maxDistantRoundDuration is the longest round that is put down to distance. A longer one leaves no time for an answer within a second.
+	maxDistantRoundDuration = 750 * time.Millisecond
 	// lostQuorumTimeout applies to a request that arrives after quorum is known to be lost.
 	// A client that has just connected has spent three round trips by the time of the answer.
 	lostQuorumTimeout = 100 * time.Millisecond
@@ -70,7 +74,26 @@ func (c *Core) MeasureQuorumAge() time.Duration {
 	if c.requests.openCount == 0 || c.now.Sub(c.resumedAt) < resumeTimeout {
 		return 0
 	}
-	return min(c.now.Sub(c.renewal.quorumAt), MaxWriteDuration)
+	return min(max(c.now.Sub(c.renewal.quorumAt)-c.getDistanceAllowance(), 0), MaxWriteDuration)
+}
+
+// getDistanceAllowance returns what the rounds of a distant cluster add to the age of every proof.
+// It is 0 once the leader or the majority falls silent, so it delays no answer after the loss of a region.
+func (c *Core) getDistanceAllowance() time.Duration {
+	if c.renewal.roundDuration > maxDistantRoundDuration || !c.hearsLeader() || c.hasLostMajority() {
+		return 0
+	}
+	return max(c.renewal.roundDuration-coveredRoundDuration, 0)
+}
+
+func (c *Core) hearsLeader() bool {
+	return c.election.leader != raft.None && c.now.Sub(c.getLastHeard(c.election.leader)) < quorumTimeout
+}
+
+// hasLostMajority is false for a follower that hears only its leader, while that still proves quorum.
+func (c *Core) hasLostMajority() bool {
+	heardAt := c.getMajorityHeardAt()
+	return c.now.Sub(heardAt) >= quorumTimeout && c.renewal.quorumAt < heardAt.Add(statusInterval+TickInterval)
 }
 
 // getMajorityHeardAt returns the latest time since which a majority of voters has been heard, or never.
@@ -93,20 +116,16 @@ func (c *Core) selectTimeouts() (unsentLimit, inFlightLimit time.Duration) {
 	if c.countVoters(isAnyMember) == 0 {
 		return quorumTimeout, inFlightTimeout
 	}
-	majorityHeardAt := c.getMajorityHeardAt()
-	hearsMajority := c.now.Sub(majorityHeardAt) < quorumTimeout
-	hearsLeader := c.election.leader != raft.None && c.now.Sub(c.getLastHeard(c.election.leader)) < quorumTimeout
-	// A follower that hears only its leader can still prove quorum.
-	lostMajority := !hearsMajority && c.renewal.quorumAt < majorityHeardAt.Add(statusInterval+TickInterval)
+	hearsMajority, allowance := c.now.Sub(c.getMajorityHeardAt()) < quorumTimeout, c.getDistanceAllowance()
 	// This covers a member that hears its peers while they cannot hear it.
 	proofOverdue := c.now.Sub(c.renewal.quorumAt) >= maxElectionDuration && c.uptime-c.election.electedAt >= maxElectionDuration
 	switch {
-	case lostMajority && c.uptime >= peerTimeout || proofOverdue:
+	case c.hasLostMajority() && c.uptime >= peerTimeout || proofOverdue:
 		return lostQuorumTimeout, inFlightTimeout
-	case hearsMajority && hearsLeader:
-		return slowQuorumTimeout, slowQuorumTimeout
+	case hearsMajority && c.hearsLeader():
+		return slowQuorumTimeout + allowance, slowQuorumTimeout + allowance
 	default:
-		return quorumTimeout, inFlightTimeout
+		return quorumTimeout + allowance, inFlightTimeout + allowance
 	}
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -73,5 +74,21 @@ func TestQuorumTimeoutOfRequestEndsWithItsProof(t *testing.T) {
 	})
 	if w.advance(time.Second); result != nil {
 		t.Errorf("error = %v, expected the read to wait for the follower's disk", result)
+	}
+}
+
+func TestDistantClusterRefusesNoRequest(t *testing.T) {
+	for _, regionDelay := range []time.Duration{100 * time.Millisecond, 150 * time.Millisecond} {
+		w := startThreeOneOne()
+		w.network.regionDelay = regionDelay
+		w.advance(3 * time.Second)
+		for _, m := range w.machines {
+			for _, kind := range []core.RequestKind{core.KindWrite, core.KindRead} {
+				request := w.submit(m.process, kind, fmt.Sprint(m.id, kind), commandPut)
+				if w.advance(3 * time.Second); request.response == nil || request.response.Err != nil {
+					t.Errorf("regionDelay=%s controller=%d kind=%v: response = %+v", regionDelay, m.id, kind, request.response)
+				}
+			}
+		}
 	}
 }
