@@ -163,7 +163,7 @@ func (s *Server) authorizeWrite(ctx context.Context) (store.Identity, error) {
 	caller, err := s.authenticateOperator(ctx)
 	current := s.readState()
 	// A denial may rest on old state, and a grant may predate a block that a peer took during an outage.
-	needsConfirmation := err != nil && current.status.Quorum || err == nil && !s.Blocks.IsSynchronized()
+	needsConfirmation := err != nil && current.status.FollowsLeader() || err == nil && !s.Blocks.IsSynchronized()
 	if needsConfirmation {
 		if _, err := s.Node.ReadIndex(ctx); err != nil {
 			return caller.Identity, err

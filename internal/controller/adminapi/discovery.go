@@ -33,7 +33,7 @@ func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set(apicodec.LeaseAgeHeader, strconv.FormatInt(current.status.Age.Milliseconds(), 10))
 	}
 	writeJSON(writer, statusCode, health{
-		Ready: current.status.Ready, Quorum: current.status.Quorum,
+		Ready: current.status.Ready, Quorum: current.status.FollowsLeader(),
 		Logins: current.checkLease(lease.Login) == nil, Dials: current.checkLease(lease.Dial) == nil,
 	})
 }

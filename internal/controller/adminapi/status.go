@@ -96,7 +96,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	current, raft, credentials := s.readState(), s.Node.Status(), s.ReadCredentials()
 	status := &apiv1.ClusterStatus{
 		ClusterId: credentials.ClusterID, ClusterEpoch: raft.Epoch, Controller: credentials.Name,
-		Index: current.snapshot.Index(), Term: raft.Term, Quorum: current.status.Quorum && raft.FailureTolerance >= 0,
+		Index: current.snapshot.Index(), Term: raft.Term, Quorum: current.status.FollowsLeader() && raft.FailureTolerance >= 0,
 		Lease: describeLease(current), PendingBlocks: s.Blocks.ListPending(),
 		NextControllerId: current.snapshot.LastID(apiv1.Kind_KIND_CONTROLLER) + 1, ClusterTimeOffsetMs: raft.TimeOffset.Milliseconds(),
 		HasClockConflict: raft.HasWallConflict, LacksSecondDisk: raft.LacksSecondDisk, VoterPlacement: current.snapshot.VoterPlacement(),

@@ -146,12 +146,16 @@ func (m *Manager) askPeersAtStart(ctx context.Context) {
 func hasMembers(snapshot *store.Snapshot) bool { return snapshot.Count(apiv1.Kind_KIND_CONTROLLER) > 0 }
 
 // IsSynchronized reports whether this controller has asked its peers for their
-// blocks since it last lacked quorum. Until then it must propose no actor's write,
+// blocks since its last outage. Until then it must propose no actor's write,
 // because a peer may have blocked that actor during the outage.
 func (m *Manager) IsSynchronized() bool {
 	observedAt := clock.Instant(m.synchronizedAt.Load())
-	return observedAt != 0 && clock.ReadProcessClock().Sub(observedAt) < maxObservationGap && m.options.ReadStatus().Quorum
+	return observedAt != 0 && clock.ReadProcessClock().Sub(observedAt) < maxObservationGap && !isOutage(m.options.ReadStatus())
 }
+
+// isOutage reports whether a controller lacks quorum for another reason than an election or a long apply.
+// During those, a block reaches it as it does with quorum: from the peer that takes it.
+func isOutage(status lease.Status) bool { return !status.FollowsLeader() && !status.IsElecting }
 
 // Synchronize asks the peers for their blocks unless IsSynchronized holds. The
 // caller has just seen quorum. It returns within shareTimeout, and concurrent
@@ -166,9 +170,9 @@ func (m *Manager) Synchronize(ctx context.Context) {
 	})
 }
 
-// observeQuorum keeps IsSynchronized true for as long as quorum lasts.
+// observeQuorum keeps IsSynchronized true until the next outage.
 func (m *Manager) observeQuorum(ctx context.Context) {
-	if m.options.ReadStatus().Quorum {
+	if m.options.ReadStatus().FollowsLeader() || m.IsSynchronized() {
 		m.Synchronize(ctx)
 	} else {
 		m.synchronizedAt.Store(0)

@@ -60,7 +60,7 @@ func (h *History) recordSample(status lease.Status, stats routerapi.Stats) {
 		dial := sampleOperation("dial")
 		dial.SuccessesPerSecond = float32(float64(stats.OpenedCircuits-h.previous.OpenedCircuits) / elapsed.Seconds())
 		h.samples[h.sampleCount%maxSampleCount] = &apiv1.HistorySample{
-			TimeMs: status.ClusterTime.UnixMilli(), Quorum: status.Quorum, CircuitCount: uint64(stats.Circuits),
+			TimeMs: status.ClusterTime.UnixMilli(), Quorum: status.FollowsLeader(), CircuitCount: uint64(stats.Circuits),
 			Login: sampleOperation("login"), Dial: dial,
 		}
 		h.sampleCount++

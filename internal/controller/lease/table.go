@@ -64,7 +64,8 @@ func Check(operation Operation, status Status, limits Limits) error {
 	case operation == ClusterStatus:
 		return nil
 	case operation == Write || operation == LinearizableRead:
-		if !status.Quorum {
+		// A read waits until the state is current, while a write may be built from it as it is.
+		if !status.Quorum && (operation == Write || !status.FollowsLeader()) {
 			return apierror.New(apierror.NoQuorum, "the controller cannot reach a majority of voters")
 		}
 		return nil

@@ -46,7 +46,7 @@ func (g *Gateway) sendStatus(connections []*Connection) {
 
 func (g *Gateway) isLeader(state *decision.State) bool {
 	isLeader, _ := g.options.Witness.ReadProgress()
-	return isLeader && state.Status.Quorum
+	return isLeader && state.Status.FollowsLeader()
 }
 
 func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
@@ -67,6 +67,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		DiskCounter:     g.options.Witness.DiskCounter(),
 		ClusterEpoch:    g.options.Witness.ClusterEpoch(),
 		Region:          state.Snapshot.Controller(ids.Controller(g.options.Credentials.ID)).GetRegion(),
+		HasMajority:     state.Status.HasMajority,
 		IsLeader:        g.isLeader(state),
 		ViewIndex:       state.Snapshot.ViewVersion(),
 		CatalogIndex:    new(state.Snapshot.CatalogVersion()),

@@ -8,16 +8,14 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	maxWitnessCount     = 64
-	witnessQueryTimeout = 500 * time.Millisecond
-)
+const maxWitnessCount = 64
 
 // QueryWitnesses asks enrolled routers for a report, and returns those that
-// arrive within witnessQueryTimeout. Their signatures are unverified.
+// arrive within protocol.WitnessQueryTimeout. Their signatures are unverified.
 func (g *Gateway) QueryWitnesses(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 	witnesses := slices.DeleteFunc(g.listConnections(), func(conn *Connection) bool { return conn.ingress == nil })
 	answers := make([]*wirev1.WitnessReport, min(len(witnesses), maxWitnessCount))
@@ -43,7 +41,7 @@ func (c *Connection) queryWitness(ctx context.Context) (report *wirev1.WitnessRe
 	c.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Witness{Witness: &wirev1.WitnessRequest{Nonce: nonce}}})
 	select {
 	case report = <-answer:
-	case <-time.After(witnessQueryTimeout):
+	case <-time.After(protocol.WitnessQueryTimeout):
 	case <-c.released:
 	case <-ctx.Done():
 	}

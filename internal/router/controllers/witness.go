@@ -1,10 +1,12 @@
 package controllers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -30,6 +32,8 @@ type Witness struct {
 	// renewedAt is the latest lease renewal of any controller, if hasRenewal.
 	renewedAt  clock.Instant
 	hasRenewal bool
+	// majorityAt holds the arrival of each controller's latest Status with HasMajority set.
+	majorityAt map[ids.Controller]clock.Instant
 
 	// timeOrigin is cluster time at Instant 0, or the zero Time if unknown.
 	timeOrigin time.Time
@@ -44,6 +48,12 @@ func (w *Witness) ObserveStatus(sender ids.Controller, status *wirev1.Status, no
 			w.votingCounters = make(map[ids.Controller]*wirev1.DiskCounter)
 		}
 		w.votingCounters[sender] = counter
+	}
+	if status.HasMajority {
+		if w.majorityAt == nil {
+			w.majorityAt = make(map[ids.Controller]clock.Instant)
+		}
+		w.majorityAt[sender] = now
 	}
 	leaseAge := time.Duration(status.AgeMs) * time.Millisecond
 	hasLease := status.Ready && leaseAge >= 0
@@ -87,6 +97,12 @@ func (w *Witness) BuildReport(receiver ids.Controller, epoch *wirev1.ClusterEpoc
 	if w.hasRenewal {
 		report.LeaseAgeMs = new(now.Sub(w.renewedAt).Milliseconds())
 	}
+	for id, heardAt := range w.majorityAt {
+		if now.Sub(heardAt) < protocol.MajorityReportWindow {
+			report.MajorityControllerIds = append(report.MajorityControllerIds, uint32(id))
+		}
+	}
+	slices.Sort(report.MajorityControllerIds)
 	report.TimeMs = w.ReadTimeMs(now)
 	return report
 }

@@ -1,10 +1,12 @@
 package controllers
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -60,5 +62,18 @@ func TestWitnessTimeFallsOnlyAfterConfirmation(t *testing.T) {
 				t.Errorf("offset = %d ms, expected %d", offsetMs, testCase.expectedOffsetMs)
 			}
 		})
+	}
+}
+
+func TestWitnessReportsAMajorityWithAnOldLease(t *testing.T) {
+	var witness Witness
+	now := clock.Instant(time.Hour)
+	for id, hasMajority := range map[ids.Controller]bool{1: true, 2: true, 4: false} {
+		witness.ObserveStatus(id, &wirev1.Status{Ready: true, AgeMs: 60_000, HasMajority: hasMajority}, now)
+	}
+	for silence, expected := range map[time.Duration][]uint32{4 * time.Second: {1, 2}, 5 * time.Second: nil} {
+		if actual := witness.BuildReport(4, nil, nil, now.Add(silence)).MajorityControllerIds; !slices.Equal(actual, expected) {
+			t.Errorf("silence=%s: majority_controller_ids = %v, expected %v", silence, actual, expected)
+		}
 	}
 }

@@ -3,10 +3,18 @@ package protocol
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
+
+// WitnessQueryTimeout is how long a controller waits for the answer to a WitnessRequest.
+const WitnessQueryTimeout = 500 * time.Millisecond
+
+// MajorityReportWindow is how long a router reports a controller that has claimed a majority. A shorter silence,
+// as in a restart or a pause, so permits no forced recovery.
+const MajorityReportWindow = 5 * time.Second
 
 // A cluster epoch's ID is epochRandomSize random bytes, then 4 bytes for each
 // survivor. The signature so covers who may follow the epoch.

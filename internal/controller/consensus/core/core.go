@@ -216,6 +216,7 @@ func (c *Core) Tick() {
 	}
 	c.verifyDisk()
 	c.tickRaft()
+	c.observeMajority()
 	c.requestLogCopy()
 	c.checkSoleVoterLog()
 	c.tickTime()

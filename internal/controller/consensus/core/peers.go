@@ -210,6 +210,7 @@ func (c *Core) sendStatus(receiver *peer) {
 		Starved:              c.isStarved(),
 		SilentIds:            c.listSilentIDs(),
 		CommittedVoters:      c.describeCommittedVoters(),
+		FollowsLeader:        c.raft != nil && c.LeaseRecord().StatusAt(c.now).FollowsLeader(),
 		IsSoleVoter:          c.isSoleVoter(),
 		IsVerifyingDisk:      c.isVerifyingDisk(),
 	}

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// recoveryGracePeriod covers the time for which routers report a dead leader's lease.
-	recoveryGracePeriod = 3 * time.Second
 	// leaderGracePeriod covers the two election timeouts after which a surviving leader
 	// steps down, and the two more after which its followers forget it.
 	leaderGracePeriod = 5 * electionTimeout
@@ -26,8 +24,6 @@ const (
 	tailRetryDelay  = time.Second
 	// maxTransferDuration bounds the wait for entries in transit. It covers the largest write at 1 Mbit/s.
 	maxTransferDuration = 10 * time.Minute
-	// liveLeaseAge is the lease age below which a router's report shows a live leader.
-	liveLeaseAge = 2 * time.Second
 	// routerRetryDelay spaces the questions while routers still report a leader.
 	routerRetryDelay = 100 * time.Millisecond
 )
@@ -74,8 +70,7 @@ type recoveryState struct {
 	startedAt clock.Instant
 	deadline  clock.Instant
 	epochTag  uint64
-	// routersAgree means that no router reported a leader when asked after startedAt, or that routers are ignored.
-	routersAgree bool
+	consent   routerConsent
 	// isDiskWritable means that the whole log has been rewritten since startedAt, as the epoch will need.
 	isDiskWritable bool
 
@@ -103,7 +98,7 @@ func (c *Core) Recover(options RecoveryOptions, done func(RecoveryReport, error)
 	}
 	recovery := &recoveryState{
 		self:      findController(c.served.Controllers, c.config.Self),
-		survivors: survivors, dryRun: options.DryRun, routersAgree: options.IgnoreRouters, done: done, epochTag: c.EpochTag(),
+		survivors: survivors, dryRun: options.DryRun, consent: routerConsent{isWaived: options.IgnoreRouters, givenAt: never, objectedAt: c.now}, done: done, epochTag: c.EpochTag(),
 		startedAt: c.now, deadline: c.now.Add(recoveryTimeout), askedAt: never,
 	}
 	c.recovery = recovery
@@ -204,8 +199,10 @@ func (c *Core) checkQuorumLost() error {
 	if c.hasBlockedLeader() {
 		return nil
 	}
-	if c.election.leader != raft.None || c.hasQuorum() ||
-		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.hasRecentStatus(peer) && peer.status.Quorum }) {
+	reportsLeader := func(peer *peer) bool {
+		return c.hasRecentStatus(peer) && (peer.status.Quorum || peer.status.FollowsLeader)
+	}
+	if c.election.leader != raft.None || c.hasQuorum() || slices.ContainsFunc(c.peers, reportsLeader) {
 		return apierror.New(apierror.Conflict, "recovery is refused because a leader is reachable")
 	}
 	if c.isCommitBlocked() || c.findLaterVoters().GetLacksMajority() {
@@ -219,28 +216,6 @@ func (c *Core) checkQuorumLost() error {
 			"`cluster status` shows as NOT VOTING, or empty its data directory if that was restored from a copy")
 	}
 	return nil
-}
-
-// checkRoutersForLeader refuses the recovery while a router hears a controller that renews its
-// lease. Routers connect to every controller, so they see a majority that the survivors cannot reach.
-func (c *Core) checkRoutersForLeader(reports []RouterReport) {
-	recovery := c.recovery
-	if recovery == nil || recovery.routersAgree || c.routers.queriedAt < recovery.startedAt || c.uptime < witnessWait {
-		return
-	}
-	var objectors []ids.Router
-	for _, report := range reports {
-		if report.LeaseAgeMs != nil && *report.LeaseAgeMs < liveLeaseAge.Milliseconds() {
-			objectors = append(objectors, report.Router)
-		}
-	}
-	recovery.routersAgree = len(objectors) == 0
-	if !recovery.routersAgree && c.now.Sub(recovery.startedAt) >= recoveryGracePeriod {
-		c.failRecovery(apierror.New(apierror.Conflict, "recovery is refused because %d of %d routers, such as router_id=%d, hear a controller that has quorum. "+
-			"A recovery would lose its writes: repair the network between the controllers, or switch that majority off. If the routers are wrong, pass --ignore-routers",
-			len(objectors), len(reports), slices.Min(objectors)))
-	}
-	c.advanceRecovery()
 }
 
 func (c *Core) advanceRecovery() {
@@ -271,7 +246,7 @@ func (c *Core) advanceRecovery() {
 	// The renewals that routers hear are then those of this leader, beside which no other majority exists.
 	isLeaseExplained := c.hasBlockedLeader() && c.hasQuorum()
 	switch {
-	case hasWaited && !recovery.routersAgree && !isLeaseExplained:
+	case hasWaited && !c.hasRouterConsent() && !isLeaseExplained:
 		if c.now.Sub(c.routers.queriedAt) >= routerRetryDelay {
 			c.queryRouters()
 		}

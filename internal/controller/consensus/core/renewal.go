@@ -48,6 +48,8 @@ type renewalState struct {
 	rounds, unapplied []round
 	// quorumAt is the sentAt of the latest confirmed round.
 	quorumAt clock.Instant
+	// majorityAt is the last tick at which a majority of voters was reachable, and minorityAt the last at which none was.
+	majorityAt, minorityAt clock.Instant
 	// roundDuration is how long that round took.
 	roundDuration time.Duration
 
@@ -62,7 +64,7 @@ type renewalState struct {
 
 // loadRenewal resumes the stored lease if the monotonic clock has not restarted.
 func (c *Core) loadRenewal() {
-	c.renewal = renewalState{nonce: c.drawNonce(), roundSentAt: never, quorumAt: never, storedAt: never}
+	c.renewal = renewalState{nonce: c.drawNonce(), roundSentAt: never, quorumAt: never, majorityAt: never, minorityAt: never, storedAt: never}
 	stored := c.disk.metadata.Renewal
 	if stored.GetIndex() > c.history.getTail().index {
 		c.disk.metadata.Renewal = nil
@@ -184,7 +186,26 @@ func (c *Core) LeaseRecord() lease.Record {
 	if c.time.source != timeUnknown {
 		record.TimeOrigin = time.Unix(0, c.time.origin).Add(c.renewal.missed)
 	}
+	renewal := &c.renewal
+	quorumAt := renewal.quorumAt.Add(-renewal.missed)
+	record.MajorityUntil = max(renewal.majorityAt, quorumAt).Add(peerTimeout)
+	// A stalled disk applies nothing, however long it follows the leader.
+	if !c.isDiskStalled() {
+		record.ConfirmedUntil = quorumAt.Add(lease.QuorumWindow)
+	}
+	if renewal.minorityAt < quorumAt {
+		record.ElectingUntil = min(record.MajorityUntil, quorumAt.Add(leaderGracePeriod))
+	}
 	return record
+}
+
+// observeMajority runs at each tick.
+func (c *Core) observeMajority() {
+	if c.hasReachableMajority() {
+		c.renewal.majorityAt = c.now
+	} else {
+		c.renewal.minorityAt = c.now
+	}
 }
 
 func (c *Core) hasQuorum() bool { return c.raft != nil && c.LeaseRecord().StatusAt(c.now).Quorum }

@@ -29,7 +29,7 @@ type process struct {
 	deferred     []func()
 	flushPending bool
 	batch        *peerv1.LogBatch
-	// tasksDoneAt keeps the replica's tasks in order.
+	// tasksDoneAt keeps the replica's tasks in order. A test raises it to delay them.
 	tasksDoneAt time.Duration
 	peers       []*wirev1.ControllerInfo
 	joining     bool

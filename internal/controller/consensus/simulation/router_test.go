@@ -6,6 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -20,6 +21,10 @@ type router struct {
 	epoch                   *wirev1.ClusterEpoch
 	// renewedAt is the latest renewal that a controller has reported, or 0.
 	renewedAt time.Duration
+	// majorityUntil is when the router stops reporting that a controller has a majority.
+	majorityUntil [idLimit]time.Duration
+	// answerDelay is added to each query. One that exceeds protocol.WitnessQueryTimeout returns no report.
+	answerDelay time.Duration
 	// timeOffset is the last beacon minus the true time.
 	timeOffset    time.Duration
 	knowsTime     bool
@@ -35,6 +40,7 @@ func (r *router) restart() {
 	r.counters = r.savedCounters
 	r.votingCounters = [idLimit]*wirev1.DiskCounter{}
 	r.renewedAt = 0
+	r.majorityUntil = [idLimit]time.Duration{}
 }
 
 func (r *router) buildReports(p *process) []core.RouterReport {
@@ -45,6 +51,11 @@ func (r *router) buildReports(p *process) []core.RouterReport {
 	}
 	if r.renewedAt != 0 {
 		report.LeaseAgeMs = new((w.now - r.renewedAt).Milliseconds())
+	}
+	for controller, until := range r.majorityUntil {
+		if w.now < until {
+			report.MajorityControllerIds = append(report.MajorityControllerIds, uint32(controller))
+		}
 	}
 	var reports []core.RouterReport
 	for router := range ids.Router(routerCount) {
@@ -77,6 +88,9 @@ func (r *router) receiveStatus(p *process) {
 	}
 	r.epoch = p.core.Epoch()
 	status := p.readLease()
+	if status.HasMajority {
+		r.majorityUntil[id] = w.now + protocol.MajorityReportWindow
+	}
 	if !status.Quorum || p.machine.hasMissedTime {
 		return
 	}
@@ -91,9 +105,10 @@ func (r *router) receiveStatus(p *process) {
 }
 
 func (r *router) answerQuery(p *process) {
-	p.schedule(p.world.drawDuration(70*time.Millisecond), func() {
+	delay := r.answerDelay + p.world.drawDuration(70*time.Millisecond)
+	p.schedule(min(delay, protocol.WitnessQueryTimeout), func() {
 		var reports []core.RouterReport
-		if p.heardByRouter {
+		if p.heardByRouter && delay < protocol.WitnessQueryTimeout {
 			reports = r.buildReports(p)
 		}
 		p.core.HandleRouterReports(reports)

@@ -508,8 +508,10 @@ type Status struct {
 	IsSoleVoter bool `protobuf:"varint,94,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
 	// Whether the sender has just started and may not vote yet. suspension is set only if that lasts.
 	IsVerifyingDisk bool `protobuf:"varint,95,opt,name=is_verifying_disk,json=isVerifyingDisk,proto3" json:"is_verifying_disk,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether a leader has recently proved quorum to the sender. Unlike quorum, it stays set during a long apply.
+	FollowsLeader bool `protobuf:"varint,96,opt,name=follows_leader,json=followsLeader,proto3" json:"follows_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -769,6 +771,13 @@ func (x *Status) GetIsSoleVoter() bool {
 func (x *Status) GetIsVerifyingDisk() bool {
 	if x != nil {
 		return x.IsVerifyingDisk
+	}
+	return false
+}
+
+func (x *Status) GetFollowsLeader() bool {
+	if x != nil {
+		return x.FollowsLeader
 	}
 	return false
 }
@@ -1338,7 +1347,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\xba\n" +
+	"\x04body\"\xe1\n" +
 	"\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
@@ -1382,7 +1391,8 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"silent_ids\x18\\ \x03(\rR\tsilentIds\x12C\n" +
 	"\x10committed_voters\x18] \x01(\v2\x18.holdfast.peer.v1.VotersR\x0fcommittedVoters\x12\"\n" +
 	"\ris_sole_voter\x18^ \x01(\bR\visSoleVoter\x12*\n" +
-	"\x11is_verifying_disk\x18_ \x01(\bR\x0fisVerifyingDisk\"V\n" +
+	"\x11is_verifying_disk\x18_ \x01(\bR\x0fisVerifyingDisk\x12%\n" +
+	"\x0efollows_leader\x18` \x01(\bR\rfollowsLeader\"V\n" +
 	"\x06Voters\x12%\n" +
 	"\x0econtroller_ids\x18\x01 \x03(\rR\rcontrollerIds\x12%\n" +
 	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\"T\n" +

@@ -203,6 +203,7 @@ func (m *Status) CloneVT() *Status {
 	r.CommittedVoters = m.CommittedVoters.CloneVT()
 	r.IsSoleVoter = m.IsSoleVoter
 	r.IsVerifyingDisk = m.IsVerifyingDisk
+	r.FollowsLeader = m.FollowsLeader
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -884,6 +885,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.IsVerifyingDisk != that.IsVerifyingDisk {
 		return false
 	}
+	if this.FollowsLeader != that.FollowsLeader {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1553,6 +1557,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsLeader {
+		i--
+		if m.FollowsLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsVerifyingDisk {
 		i--
@@ -2727,6 +2743,9 @@ func (m *Status) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsVerifyingDisk {
+		n += 3
+	}
+	if m.FollowsLeader {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4525,6 +4544,26 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsVerifyingDisk = bool(v != 0)
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -435,6 +435,8 @@ type WitnessReport struct {
 	VotingCounter *DiskCounter `protobuf:"bytes,5,opt,name=voting_counter,json=votingCounter,proto3" json:"voting_counter,omitempty"`
 	// Time since the latest lease renewal that any controller has reported. Absent if none has.
 	LeaseAgeMs *int64 `protobuf:"varint,6,opt,name=lease_age_ms,json=leaseAgeMs,proto3,oneof" json:"lease_age_ms,omitempty"`
+	// The controllers that have sent a Status with has_majority in the last 5 s, in ascending order.
+	MajorityControllerIds []uint32 `protobuf:"varint,7,rep,packed,name=majority_controller_ids,json=majorityControllerIds,proto3" json:"majority_controller_ids,omitempty"`
 	// The epochs that the router held before cluster_epoch, for a controller that does not know its signer.
 	EarlierEpochs []*ClusterEpoch `protobuf:"bytes,20,rep,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -511,6 +513,13 @@ func (x *WitnessReport) GetLeaseAgeMs() int64 {
 		return *x.LeaseAgeMs
 	}
 	return 0
+}
+
+func (x *WitnessReport) GetMajorityControllerIds() []uint32 {
+	if x != nil {
+		return x.MajorityControllerIds
+	}
+	return nil
 }
 
 func (x *WitnessReport) GetEarlierEpochs() []*ClusterEpoch {
@@ -628,7 +637,7 @@ const file_holdfast_wire_v1_cluster_proto_rawDesc = "" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x16\n" +
 	"\x06voting\x18\x06 \x01(\bR\x06voting\"&\n" +
 	"\x0eWitnessRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x92\x03\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xca\x03\n" +
 	"\rWitnessReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12C\n" +
@@ -636,7 +645,8 @@ const file_holdfast_wire_v1_cluster_proto_rawDesc = "" +
 	"\x10greatest_counter\x18\x04 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\x0fgreatestCounter\x12D\n" +
 	"\x0evoting_counter\x18\x05 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\rvotingCounter\x12%\n" +
 	"\flease_age_ms\x18\x06 \x01(\x03H\x00R\n" +
-	"leaseAgeMs\x88\x01\x01\x12E\n" +
+	"leaseAgeMs\x88\x01\x01\x126\n" +
+	"\x17majority_controller_ids\x18\a \x03(\rR\x15majorityControllerIds\x12E\n" +
 	"\x0eearlier_epochs\x18\x14 \x03(\v2\x1e.holdfast.wire.v1.ClusterEpochR\rearlierEpochsB\x0f\n" +
 	"\r_lease_age_ms\"{\n" +
 	"\x06Beacon\x12\x17\n" +

@@ -197,6 +197,11 @@ func (m *WitnessReport) CloneVT() *WitnessReport {
 		tmpVal := *rhs
 		r.LeaseAgeMs = &tmpVal
 	}
+	if rhs := m.MajorityControllerIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MajorityControllerIds = tmpContainer
+	}
 	if rhs := m.EarlierEpochs; rhs != nil {
 		tmpContainer := make([]*ClusterEpoch, len(rhs))
 		for k, v := range rhs {
@@ -458,6 +463,15 @@ func (this *WitnessReport) EqualVT(that *WitnessReport) bool {
 	}
 	if p, q := this.LeaseAgeMs, that.LeaseAgeMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
+	}
+	if len(this.MajorityControllerIds) != len(that.MajorityControllerIds) {
+		return false
+	}
+	for i, vx := range this.MajorityControllerIds {
+		vy := that.MajorityControllerIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if len(this.EarlierEpochs) != len(that.EarlierEpochs) {
 		return false
@@ -912,6 +926,26 @@ func (m *WitnessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if len(m.MajorityControllerIds) > 0 {
+		var pksize2 int
+		for _, num := range m.MajorityControllerIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.MajorityControllerIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.LeaseAgeMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LeaseAgeMs))
 		i--
@@ -1184,6 +1218,13 @@ func (m *WitnessReport) SizeVT() (n int) {
 	}
 	if m.LeaseAgeMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LeaseAgeMs))
+	}
+	if len(m.MajorityControllerIds) > 0 {
+		l = 0
+		for _, e := range m.MajorityControllerIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if len(m.EarlierEpochs) > 0 {
 		for _, e := range m.EarlierEpochs {
@@ -2403,6 +2444,82 @@ func (m *WitnessReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.LeaseAgeMs = &v
+		case 7:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.MajorityControllerIds = append(m.MajorityControllerIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.MajorityControllerIds) == 0 {
+					m.MajorityControllerIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.MajorityControllerIds = append(m.MajorityControllerIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityControllerIds", wireType)
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierEpochs", wireType)

@@ -1533,7 +1533,9 @@ type Status struct {
 	// Each is a SlowLink, with from in the upper 32 bits, so that a long list costs one allocation.
 	SlowLinks []uint64 `protobuf:"fixed64,101,rep,packed,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
 	// As heard_digest, but only of the routers that can be on another router's routes. A late ingress does not change it.
-	RouteDigest   uint64 `protobuf:"fixed64,100,opt,name=route_digest,json=routeDigest,proto3" json:"route_digest,omitempty"`
+	RouteDigest uint64 `protobuf:"fixed64,100,opt,name=route_digest,json=routeDigest,proto3" json:"route_digest,omitempty"`
+	// Whether the controller reaches a majority of voters, or a leader that does. Its lease may be old all the same. v0.5.0 sends none.
+	HasMajority   bool `protobuf:"varint,170,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1729,13 @@ func (x *Status) GetRouteDigest() uint64 {
 		return x.RouteDigest
 	}
 	return 0
+}
+
+func (x *Status) GetHasMajority() bool {
+	if x != nil {
+		return x.HasMajority
+	}
+	return false
 }
 
 // ReadIndexRequest asks which index includes every write that has been acknowledged. v0.4.1 answers INVALID_ARGUMENT.
@@ -6651,7 +6660,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fSubscription\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x1f\n" +
 	"\vservice_ids\x18\x02 \x03(\rR\n" +
-	"serviceIds\"\x99\a\n" +
+	"serviceIds\"\xbd\a\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -6677,7 +6686,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x04feed\x18\xa0\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\x04feed\x12\x1d\n" +
 	"\n" +
 	"slow_links\x18e \x03(\x06R\tslowLinks\x12!\n" +
-	"\froute_digest\x18d \x01(\x06R\vrouteDigestB\x10\n" +
+	"\froute_digest\x18d \x01(\x06R\vrouteDigest\x12\"\n" +
+	"\fhas_majority\x18\xaa\x01 \x01(\bR\vhasMajorityB\x10\n" +
 	"\x0e_catalog_indexJ\x04\b\n" +
 	"\x10\v\"\x12\n" +
 	"\x10ReadIndexRequest\"I\n" +

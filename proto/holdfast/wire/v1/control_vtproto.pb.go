@@ -611,6 +611,7 @@ func (m *Status) CloneVT() *Status {
 	r.KeySet = m.KeySet.CloneVT()
 	r.Feed = m.Feed.CloneVT()
 	r.RouteDigest = m.RouteDigest
+	r.HasMajority = m.HasMajority
 	if rhs := m.CatalogIndex; rhs != nil {
 		tmpVal := *rhs
 		r.CatalogIndex = &tmpVal
@@ -3813,6 +3814,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if !this.Feed.EqualVT(that.Feed) {
+		return false
+	}
+	if this.HasMajority != that.HasMajority {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8030,6 +8034,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasMajority {
+		i--
+		if m.HasMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Feed != nil {
 		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
@@ -13839,6 +13855,9 @@ func (m *Status) SizeVT() (n int) {
 		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasMajority {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -19311,6 +19330,26 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
