@@ -14,6 +14,11 @@ If only a wildcard matches the longer name, and the shorter has a dot, the short
 **Rejected.** Forwarding an A query while the tunnel can answer for the short name. The failure before it may have come from the resolver process, or been a timeout.
 `TestSearchDomainDoesNotUncoverName` required that forwarding, and now requires the tunnel's address.
 
-**Cost.** A real host whose name is a covered name plus a search domain now stands for the covered name. A device's own search domain is still unknown to its gateway, for names outside the zone.
+**Cost.** A real host whose name is a covered name plus a search domain now stands for the covered name.
+
+**The same elsewhere.** A device's search domain is unknown to its gateway, and an alias of a covered name is not covered itself. Both searches went on to the wildcard.
+A responder now remembers for 5 s each lookup to which it has denied an address, and repeats that answer to the same client for the name with a suffix.
+Covering every name that starts with a covered one was rejected: `example.com` would take `example.com.au`. The other process lacks that memory, so a search that spans a takeover can still go on.
+`TestSearchOfOtherMachineEndsAfterAnswerWithoutAddress`, `TestStoppedTunnelEndsSearchOfDeviceAndForAlias`.
 
 **Tests.** `TestCoveredNameWithSearchDomainReachesNoNameServer`, `TestWildcardOfSearchDomainKeepsFullNamesDestination`, and the C library's client in `TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults`.

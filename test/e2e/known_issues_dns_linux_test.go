@@ -43,3 +43,24 @@ func TestKnownIssueGlobalServerWithAllowDowngradeSkipsDNSSEC(t *testing.T) {
 	s.requireLookups("running", map[string]string{"forged.wms.corp.example": "192.0.2.66"})
 	t.Skip("expected failure: under DNSSEC=allow-downgrade, a global server's answer for a name below a covered one is not validated")
 }
+
+func TestKnownIssueFlushedRulesetLetsBoundSocketSendInClear(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	detector := startLeakDetector(t)
+	s.startTunnel("tunnel").Stop()
+	killResolverGroup(t)
+	s.laptop.require("nft flush ruleset")
+	conn := s.laptop.dialOnLink(coveredIPv4 + ":9")
+	defer conn.Close()
+	waitUntil(t, convergenceTimeout, "the known issue shows", func() error {
+		_, err := conn.Write([]byte("payload"))
+		detector.mutex.Lock()
+		defer detector.mutex.Unlock()
+		return checkCondition(detector.payloads["payload"], "nothing has arrived: error=%v", err)
+	})
+	t.Skip("expected failure: until a process restores the ruleset, a socket that is bound to an interface reaches a covered address on its link")
+}

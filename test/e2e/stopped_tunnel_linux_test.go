@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
 	"github.com/vishvananda/netlink"
 )
 
@@ -136,5 +137,70 @@ func TestCrashResetsConnectionWhoseEntryServerHasCreated(t *testing.T) {
 	tunnel.Kill()
 	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("Read = %v, expected ECONNRESET", err)
+	}
+}
+
+// dialOnLink returns a UDP socket that is bound to the machine's first interface.
+func (m *machine) dialOnLink(hostPort string) (conn net.Conn) {
+	m.enter(func() (err error) {
+		bindToDevice := func(_, _ string, socket syscall.RawConn) error {
+			return socket.Control(func(descriptor uintptr) { _ = syscall.BindToDevice(int(descriptor), "eth0") })
+		}
+		conn, err = (&net.Dialer{Control: bindToDevice}).Dial("udp", hostPort)
+		return err
+	})
+	return conn
+}
+
+func TestBoundSocketIsRefusedAfterBothProcessesEnd(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	if _, err := s.laptop.run("ip xfrm policy"); err != nil {
+		t.Skip("the kernel lacks IPsec")
+	}
+	s.startTunnel("tunnel").Stop()
+	killResolverGroup(t)
+	waitUntil(t, convergenceTimeout, "the machine refuses a query", func() error {
+		_, err := queryAddress(route{s.laptop, "", "10.99.1.1"}, "www.example.")
+		return checkCondition(err != nil, "it is answered")
+	})
+	if ip, err := exchangeQuery(s.laptop.dialOnLink("10.99.1.1:53"), "wms.corp.example."); err == nil {
+		t.Errorf("the covered name has address=%s, expected a refusal", ip)
+	}
+	s.removeTunnel()
+	if policies := s.laptop.require("ip xfrm policy"); policies != "" {
+		t.Errorf("policies = %s after the removal, expected none", policies)
+	}
+}
+
+func TestStoppedTunnelEndsSearchOfDeviceAndForAlias(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	socket := s.laptop.listenPacket("127.0.0.2:53")
+	go func() {
+		_ = dns.ActivateAndServe(nil, socket, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+			if query.Question[0].Name != "alias.example." {
+				newDNSHandler(publicAddress)(writer, query)
+				return
+			}
+			reply := new(dns.Msg).SetReply(query)
+			alias, _ := dns.NewRR("alias.example. CNAME wms.corp.example.")
+			reply.Answer = []dns.RR{alias}
+			_ = writer.WriteMsg(reply)
+		}))
+	}()
+	// Both name servers have an address for every name in these search domains.
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\nsearch office.example\n"), 0))
+	requireNoError(t, os.WriteFile(s.scanner.resolvConfPath, []byte("nameserver 10.99.1.1\nsearch hall.example\n"), 0))
+	s.startTunnel("tunnel").Stop()
+	for client, name := range map[*machine]string{s.laptop: "alias.example", s.scanner: "wms.corp.example"} {
+		waitUntil(t, convergenceTimeout, client.name+" resolves an uncovered name", func() error { return client.checkOutput("getent ahostsv4 www", publicAddress) })
+		if output, err := client.run("getent ahostsv4 " + name); err == nil {
+			t.Errorf("%s: name=%s resolves to %q, expected a failure", client.name, name, output)
+		}
 	}
 }

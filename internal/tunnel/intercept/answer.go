@@ -91,6 +91,7 @@ func (r *responder) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 		if reply.Answer, err = r.listAddressRecords(client, question.Name, question.Qtype); err != nil {
 			reply.Rcode = dns.RcodeServerFailure
 		}
+		r.recordUnanswered(client, reply)
 	case isInZone && !r.source.hasServices(), r.isStopped && r.options.Range.Contains(reversed):
 		reply.Rcode = dns.RcodeServerFailure
 	case isInZone:
@@ -102,7 +103,11 @@ func (r *responder) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 			reply.Answer = []dns.RR{&dns.PTR{Hdr: newRecordHeader(question.Name, dns.TypePTR), Ptr: dns.Fqdn(target)}}
 		}
 	default:
-		return nil
+		rcode, isSearching := r.findUnanswered(lookupKey{client, name, question.Qtype})
+		if !isSearching {
+			return nil
+		}
+		reply.Rcode = rcode
 	}
 	return reply
 }
@@ -155,6 +160,7 @@ func (r *responder) rewriteReply(ctx context.Context, query dnsQuery, encoded []
 	}
 	reply.Extra = dns.Dedup(extra, nil)
 	reply.AuthenticatedData = false
+	r.recordUnanswered(query.client, reply)
 	return reply
 }
 

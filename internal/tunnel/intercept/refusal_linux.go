@@ -3,6 +3,7 @@ package intercept
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -87,7 +88,19 @@ func newRefusalRule(family int) *netlink.Rule {
 	return rule
 }
 
+// newRefusalPolicy returns an IPsec policy that does the rule's work for a socket that is bound to an interface.
+// If a rule refuses that, IPv4 assumes that the destination is on the interface's link.
+func newRefusalPolicy() *netlink.XfrmPolicy {
+	anyAddress := toIPNet(netip.PrefixFrom(netip.IPv4Unspecified(), 0))
+	return &netlink.XfrmPolicy{
+		Src: anyAddress, Dst: anyAddress, Dir: netlink.XFRM_DIR_OUT, Action: netlink.XFRM_POLICY_BLOCK,
+		Mark: &netlink.XfrmMark{Value: refusedMark, Mask: ^uint32(bypassMark)},
+	}
+}
+
 func addRefusalRules() (err error) {
+	// The policy exists already, or the kernel lacks IPsec.
+	_ = netlink.XfrmPolicyAdd(newRefusalPolicy())
 	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
 		err = cmp.Or(err, ignoreErrno(ignoreErrno(netlink.RuleAdd(newRefusalRule(family)), unix.EEXIST), unix.EAFNOSUPPORT))
 	}
@@ -141,5 +154,6 @@ func removeRefusal(interfaceName string) error {
 		for rule.Priority, rule.Family = refusalPriority, family; netlink.RuleDel(rule) == nil; {
 		}
 	}
+	_ = netlink.XfrmPolicyDel(newRefusalPolicy())
 	return cmp.Or(reconcilePolicyRules(false), replaceLoopbackGroup(refusingLoopbackGroup, 0))
 }

@@ -42,6 +42,7 @@ type responder struct {
 	// searchList holds the last result of system.ReadSearchList.
 	searchList      atomic.Pointer[searchList]
 	divertedQueries divertedQueries
+	unanswered      unansweredLookups
 }
 
 // dnsQuery is a client's message.

@@ -3,6 +3,8 @@ package intercept
 import (
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/miekg/dns"
 )
@@ -56,6 +58,7 @@ func TestCoveredNameWithSearchDomainReachesNoNameServer(t *testing.T) {
 	saved.current.Store(new(running.describeCoverage()))
 	stopped := &responder{options: options, source: saved, isStopped: true}
 	stopped.searchList.Store(running.searchList.Load())
+	stopped.nameServers.Store(running.nameServers.Load())
 	zoneNames := []string{"app.holdfast.internal.site.example", "denied.holdfast.internal.site.example", "app.holdfast.internal.other.example"}
 	allNames := append(zoneNames, "wms.corp.example.site.example", "label.site12.example.site.example")
 	for state, testCase := range map[string]struct {
@@ -96,4 +99,27 @@ func TestWildcardOfSearchDomainKeepsFullNamesDestination(t *testing.T) {
 			t.Errorf("name=%s has addresses=%s, expected that of %s", queried, addresses, expected)
 		}
 	}
+}
+
+func TestSearchOfOtherMachineEndsAfterAnswerWithoutAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tunnel := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
+		tunnel.SetView(View{Services: []Service{{Name: "app", Addresses: []string{"wms.corp.example"}}}, IsSigned: true})
+		device, other := netip.MustParseAddr("192.168.50.2"), netip.MustParseAddr("192.168.50.3")
+		isForwarded := func(client netip.Addr, name string, recordType uint16) bool {
+			return tunnel.answerLocally(client, new(dns.Msg).SetQuestion(name, recordType)) == nil
+		}
+		const searched = "wms.corp.example.lan.example."
+		isForwarded(device, "wms.corp.example.", dns.TypeA)
+		isForwarded(device, "wms.corp.example.", dns.TypeAAAA)
+		if isForwarded(device, searched, dns.TypeAAAA) {
+			t.Error("the search for AAAA reaches a name server")
+		}
+		if !isForwarded(device, searched, dns.TypeA) || !isForwarded(other, searched, dns.TypeAAAA) {
+			t.Error("a query that continues no search is not forwarded")
+		}
+		if time.Sleep(searchDuration); !isForwarded(device, searched, dns.TypeAAAA) {
+			t.Error("the search has not expired")
+		}
+	})
 }

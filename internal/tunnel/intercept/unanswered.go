@@ -1,0 +1,75 @@
+package intercept
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+)
+
+const (
+	// searchDuration is how long a resolver may take to ask for a name in its next search domain.
+	searchDuration = 5 * time.Second
+	// maxUnansweredLookups bounds one generation of unansweredLookups.
+	maxUnansweredLookups = 1 << 14
+)
+
+type lookupKey struct {
+	client     netip.Addr
+	name       string
+	recordType uint16
+}
+
+type lookupResult struct {
+	rcode     int
+	expiresAt time.Time
+}
+
+// unansweredLookups holds the recent lookups to which a responder has denied an address. Their resolvers go on to
+// their search domains, which are unknown for another machine, and so is an alias of a covered name. It is safe for concurrent use.
+type unansweredLookups struct {
+	// mutex guards the generations, and is a leaf.
+	mutex             sync.Mutex
+	current, previous map[lookupKey]lookupResult
+}
+
+func (u *unansweredLookups) add(key lookupKey, rcode int) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.current == nil || len(u.current) >= maxUnansweredLookups {
+		u.current, u.previous = map[lookupKey]lookupResult{}, u.current
+	}
+	u.current[key] = lookupResult{rcode, time.Now().Add(searchDuration)}
+}
+
+func (u *unansweredLookups) find(key lookupKey) (rcode int, isFound bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	result, isFound := u.current[key]
+	if !isFound {
+		result = u.previous[key]
+	}
+	return result.rcode, time.Now().Before(result.expiresAt)
+}
+
+// recordUnanswered takes a reply that the responder has made or changed.
+func (r *responder) recordUnanswered(client netip.Addr, reply *dns.Msg) {
+	if question := reply.Question[0]; slices.Contains(addressTypes, question.Qtype) && len(listAddresses(reply.Answer)) == 0 {
+		r.unanswered.add(lookupKey{client, foldName(question.Name), question.Qtype}, reply.Rcode)
+	}
+}
+
+// findUnanswered returns the result of the lookup that key may continue with a search domain.
+func (r *responder) findUnanswered(key lookupKey) (rcode int, isFound bool) {
+	isLocal := r.nameServers.Load().linkIndexes[key.client] != 0
+	for name := key.name; !isFound && strings.Contains(name, "."); {
+		name = name[:strings.LastIndexByte(name, '.')]
+		if !isLocal || slices.Contains(r.searchList.Load().domains, key.name[len(name)+1:]) {
+			rcode, isFound = r.unanswered.find(lookupKey{key.client, name, key.recordType})
+		}
+	}
+	return rcode, isFound && r.source.findExcludedName(key.name) == ""
+}
