@@ -17,4 +17,7 @@
 
 **Failed attempts.** Deleting the entries earlier [changed nothing](../stopped-tunnel.md#the-handover-fails-under-load). Deleting each after its last reply fixed only the fourth row.
 
+**A race in the test harness.** With the fix, `TestForwardFirewallJudgesNameServersOfTunnelsClient` still failed one loaded run of 60. A query was answered 1 ms after `SIGSTOP`, which only the tunnel can have done, before any of its threads had taken the signal.
+The test took that answer for the resolver process's, and asked again within the lease of 4 s. The launcher now returns from `SIGSTOP` once the process has stopped. The test is unchanged.
+
 **Tests.** `TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults`, `TestConnectionToNameServerThatIsOlderThanTunnelIsReset`.

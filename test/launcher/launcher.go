@@ -20,6 +20,8 @@ const (
 	// CommandTimeout bounds a command that is expected to exit by itself.
 	CommandTimeout = time.Minute
 	exitTimeout    = 10 * time.Second
+	// stopTimeout bounds the wait for the effect of SIGSTOP.
+	stopTimeout = 2 * time.Second
 )
 
 // PrepareBinary returns the value of HOLDFAST_BINARY, or else builds the executable from source. It is for TestMain, and panics on failure.
@@ -84,12 +86,34 @@ func StartProcess(logPath string, command ...string) (*Process, error) {
 // PID returns the process ID.
 func (p *Process) PID() int { return p.handle.Pid }
 
-// Signal fails if the process has exited.
+// Signal fails if the process has exited. With SIGSTOP it returns once the process has stopped.
 func (p *Process) Signal(signal syscall.Signal) error {
 	if signal != syscall.SIGCONT {
 		p.wasInterrupted.Store(true)
 	}
-	return p.handle.Signal(signal)
+	err := p.handle.Signal(signal)
+	if err == nil && signal == syscall.SIGSTOP {
+		// The process goes on working until one of its threads is scheduled to take the signal.
+		_ = poll.Schedule{Timeout: stopTimeout, Interval: time.Millisecond}.WaitUntil(p.checkStopped)
+	}
+	return err
+}
+
+// checkStopped returns nil once a thread has stopped, which stops the others too, or if /proc shows no live thread.
+func (p *Process) checkStopped() (err error) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.PID()))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		// The state follows the name of the command, which is in parentheses.
+		switch state, _, _ := strings.Cut(strings.TrimSpace(string(content[bytes.LastIndexByte(content, ')')+1:])), " "); state {
+		case "T", "t":
+			return nil
+		case "", "Z":
+		default:
+			err = fmt.Errorf("process_id=%d has state=%s", p.PID(), state)
+		}
+	}
+	return err
 }
 
 // WasInterrupted reports whether the test has sent any signal but SIGCONT.
