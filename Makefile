@@ -8,7 +8,7 @@ BIN := $(CURDIR)/bin
 # Every build and test then shares its entries of Go's build cache, also with other checkouts.
 export GOFLAGS += -trimpath
 
-.PHONY: build lib packages cross demo test test-all test-wine test-android test-kubernetes test-browser test-bindings lint lint-bindings generate
+.PHONY: build lib packages cross demo test test-all test-upgrade test-wine test-android test-kubernetes test-browser test-bindings lint lint-bindings generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -54,6 +54,10 @@ test-all: build
 	@go test -race -count 1 -p $$(($$(nproc) / 6 + 2)) -timeout 30m $(UNIT_PACKAGES)
 	HOLDFAST_BINARY="$(BIN)/holdfast" go run ./test/isolate -race -cores-per-test 4 -skip '^TestPromises$$' $(CLUSTER_PACKAGES)
 	HOLDFAST_BINARY="$(BIN)/holdfast" go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises
+
+# Upgrades and converts clusters of earlier releases, which it builds from the git history.
+test-upgrade: build
+	HOLDFAST_BINARY="$(BIN)/holdfast" test/upgrade/run
 
 # Runs the Windows executable. It needs the Debian packages wine, wine64 and binutils-mingw-w64-x86-64.
 test-wine:

@@ -122,13 +122,11 @@ func TestCommandsReachNamedHostsWithoutQuorum(t *testing.T) {
 	})
 }
 
-// TestPreviousReleaseMisroutesNoNamedDial needs HOLDFAST_PREVIOUS_BINARY, and is not parallel, as TestRollingUpgrade.
 func TestPreviousReleaseMisroutesNoNamedDial(t *testing.T) {
-	currentPath, previousPath := binaryPath, os.Getenv("HOLDFAST_PREVIOUS_BINARY")
-	if previousPath == "" {
-		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
+	currentPath, previousPath := useEarlierRelease(t, "HOLDFAST_PREVIOUS_BINARY")
+	if !usesV041(t) {
+		t.Skip("HOLDFAST_PREVIOUS_BINARY is not v0.4.1")
 	}
-	t.Cleanup(func() { binaryPath = currentPath })
 	upgradeNodes := func(c *cluster, nodes ...*node) {
 		for _, upgraded := range nodes {
 			upgraded.Stop()
@@ -137,7 +135,6 @@ func TestPreviousReleaseMisroutesNoNamedDial(t *testing.T) {
 			c.waitForVoters(len(c.Controllers))
 		}
 	}
-	binaryPath = previousPath
 	c := startRegionalCluster(t, map[string]int{"east": 1, "central": 1})
 	binaryPath = currentPath
 	upgradeNodes(c, c.Controllers[:4]...)

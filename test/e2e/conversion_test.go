@@ -8,14 +8,8 @@ import (
 	"testing"
 )
 
-// TestConversion needs the executable of v0.4.0 in HOLDFAST_V040_BINARY. It is not parallel, because it changes binaryPath.
 func TestConversion(t *testing.T) {
-	currentPath, olderPath := binaryPath, os.Getenv("HOLDFAST_V040_BINARY")
-	if olderPath == "" {
-		t.Skip("HOLDFAST_V040_BINARY is not set")
-	}
-	t.Cleanup(func() { binaryPath = currentPath })
-	binaryPath = olderPath
+	currentPath, _ := useEarlierRelease(t, "HOLDFAST_V040_BINARY")
 	c := startRegionalCluster(t, map[string]int{"central": 1})
 	restartControllers := func() {
 		killNodes(c.Controllers...)

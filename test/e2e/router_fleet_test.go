@@ -58,12 +58,10 @@ func TestRoutersEnrollWithReusableKey(t *testing.T) {
 
 // A controller of v0.4.1 would store a key for routers and create identities with it, and an upgraded one would diverge from it.
 func TestRollingUpgradeRefusesRouterKeyAtPreviousController(t *testing.T) {
-	currentPath, previousPath := binaryPath, os.Getenv("HOLDFAST_PREVIOUS_BINARY")
-	if previousPath == "" {
-		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
+	currentPath, _ := useEarlierRelease(t, "HOLDFAST_PREVIOUS_BINARY")
+	if !usesV041(t) {
+		t.Skip("HOLDFAST_PREVIOUS_BINARY is not v0.4.1")
 	}
-	t.Cleanup(func() { binaryPath = currentPath })
-	binaryPath = previousPath
 	c := startDevCluster(t, "--controllers", "1")
 	binaryPath = currentPath
 	c.runAsAdmin("enrollment", "create", "--key", "sites", "--routers", "--region", "east").requireExit(2).requireOutput("v0.4.1")

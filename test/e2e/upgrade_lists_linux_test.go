@@ -2,46 +2,38 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"testing"
 )
 
-// Proxies of both releases must learn of a new address through every mix of controllers and routers.
-// Like TestRollingUpgrade, it needs HOLDFAST_PREVIOUS_BINARY, and changes binaryPath.
-func TestRollingUpgradeKeepsListsCurrent(t *testing.T) {
-	currentPath, previousPath := binaryPath, os.Getenv("HOLDFAST_PREVIOUS_BINARY")
-	if previousPath == "" {
-		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
+func TestRollingUpgradeKeepsListsCurrent(t *testing.T)              { runUpgradeWithEdits(t, 2) }
+func TestRollingUpgradeOfRoutersLastKeepsListsCurrent(t *testing.T) { runUpgradeWithEdits(t, 5) }
+
+// runUpgradeWithEdits requires that proxies of both releases learn of a new address through every mix of controllers and routers.
+func runUpgradeWithEdits(t *testing.T, earlyControllerCount int) {
+	currentPath, previousPath := useEarlierRelease(t, "HOLDFAST_PREVIOUS_BINARY")
+	c := startRegionalCluster(t, map[string]int{"east": 8, "central": 2, "west": 2})
+	c.startForwardingSite()
+	var proxyAddresses []string
+	for _, binaryPath = range []string{previousPath, currentPath} {
+		proxyAddresses = append(proxyAddresses, c.startListener("scanner", "proxy", "--socks5", "--router", "site-1", "--router", "site-2"))
 	}
-	t.Cleanup(func() { binaryPath = currentPath })
-	for _, earlyControllerCount := range []int{2, 5} {
-		t.Run(fmt.Sprint("controllers_before_routers=", earlyControllerCount), func(t *testing.T) {
-			binaryPath = previousPath
-			c := startRegionalCluster(t, map[string]int{"east": 8, "central": 2, "west": 2})
-			c.startForwardingSite()
-			var proxyAddresses []string
-			for _, binaryPath = range []string{previousPath, currentPath} {
-				proxyAddresses = append(proxyAddresses, c.startListener("scanner", "proxy", "--socks5", "--router", "site-1", "--router", "site-2"))
+	hostNumber := 10
+	for _, group := range [][]*node{nil, c.Controllers[:earlyControllerCount], c.Routers, c.Controllers[earlyControllerCount:]} {
+		for _, upgraded := range group {
+			upgraded.Stop()
+			upgraded.Command[0] = currentPath
+			c.startNodes(upgraded)
+			c.waitForVoters(len(c.Controllers))
+		}
+		// The second edit follows a page, if a controller has sent one.
+		for range 2 {
+			hostNumber++
+			ip := fmt.Sprint("127.0.0.", hostNumber)
+			destination := startEchoServer(t, ip+":0").Addr().String()
+			c.applyManifest(fmt.Sprintf(`{"kind": "Service", "name": "lan", "attributes": ["warehouse"], "addresses": [%q]}`, ip)).requireExit(0)
+			for index, address := range proxyAddresses {
+				waitUntil(t, convergenceTimeout, fmt.Sprint("proxy ", index, " serves ", ip), func() error { return exchangeThroughSOCKS5(address, destination) })
 			}
-			hostNumber := 10
-			for _, group := range [][]*node{nil, c.Controllers[:earlyControllerCount], c.Routers, c.Controllers[earlyControllerCount:]} {
-				for _, upgraded := range group {
-					upgraded.Stop()
-					upgraded.Command[0] = currentPath
-					c.startNodes(upgraded)
-					c.waitForVoters(len(c.Controllers))
-				}
-				// The second edit follows a page, if a controller has sent one.
-				for range 2 {
-					hostNumber++
-					ip := fmt.Sprint("127.0.0.", hostNumber)
-					destination := startEchoServer(t, ip+":0").Addr().String()
-					c.applyManifest(fmt.Sprintf(`{"kind": "Service", "name": "lan", "attributes": ["warehouse"], "addresses": [%q]}`, ip)).requireExit(0)
-					for index, address := range proxyAddresses {
-						waitUntil(t, convergenceTimeout, fmt.Sprint("proxy ", index, " serves ", ip), func() error { return exchangeThroughSOCKS5(address, destination) })
-					}
-				}
-			}
-		})
+		}
 	}
 }

@@ -53,81 +53,94 @@ func startRegionalCluster(t *testing.T, transitCounts map[string]int) *cluster {
 	return c
 }
 
-// TestRollingUpgrade needs the executable of the previous release in HOLDFAST_PREVIOUS_BINARY.
-// It is not parallel, because it changes binaryPath.
-func TestRollingUpgrade(t *testing.T) {
-	currentPath, previousPath := binaryPath, os.Getenv("HOLDFAST_PREVIOUS_BINARY")
-	if previousPath == "" {
-		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
+// useEarlierRelease sets binaryPath to the executable that variable names, so its test must not be parallel. test/upgrade/run sets the variables.
+func useEarlierRelease(t *testing.T, variable string) (currentPath, earlierPath string) {
+	t.Helper()
+	currentPath, earlierPath = binaryPath, os.Getenv(variable)
+	if earlierPath == "" {
+		t.Skip(variable, "is not set")
 	}
 	t.Cleanup(func() { binaryPath = currentPath })
-	// The documented order upgrades some controllers, the routers, and then the other controllers.
-	for _, earlyControllerCount := range []int{2, 0, 5} {
-		t.Run(fmt.Sprint("controllers_before_routers=", earlyControllerCount), func(t *testing.T) {
-			binaryPath = previousPath
-			c := startRegionalCluster(t, map[string]int{"east": 8, "central": 2, "west": 2})
-			target := startEchoServer(t, "127.0.0.1:0").Addr().String()
-			var workloads []*workload
-			// Hosts and proxies of both releases run throughout, and never restart.
-			for index, path := range []string{previousPath, currentPath} {
-				binaryPath = path
-				c.startHost(target, "--router", "hosting-1", "--router", "hosting-2", "--instance", fmt.Sprint("release-", index))
-			}
-			for _, path := range []string{previousPath, currentPath} {
-				binaryPath = path
-				address := c.startProxy("scanner", "--router", "site-1", "--router", "site-2")
-				waitForEcho(t, address)
-				for range 4 {
-					workloads = append(workloads, startStream(t, address), startWorkload(t, func(uint64) error { return checkEcho(address) }))
-				}
-			}
-			requireProgress := func(description string) {
-				for _, each := range workloads {
-					each.requireProgress(description)
-				}
-			}
-			upgradeNodes := func(nodes []*node) {
-				for _, upgraded := range nodes {
-					upgraded.Stop()
-					requireProgress("traffic flows without " + upgraded.Name)
-					upgraded.Command[0] = currentPath
-					c.startNodes(upgraded)
-					c.waitForVoters(len(c.Controllers))
-					if upgraded.API != "" {
-						c.writeWithEachCommand(upgraded, previousPath, currentPath)
-					}
-					// A host or a device needs this long to return to a restarted router.
-					time.Sleep(3 * time.Second)
-					c.waitForUpgradeWarning(previousPath)
-				}
-			}
-			areRoutersLast := earlyControllerCount == len(c.Controllers)
-			upgradeNodes(c.Controllers[:earlyControllerCount])
-			if !areRoutersLast {
-				upgradeNodes(c.Routers)
-			}
-			upgradeNodes(c.Controllers[earlyControllerCount:])
-			c.waitForActivation()
-			c.writeWithEachCommand(c.Controllers[0], previousPath, currentPath)
-			burned := slices.DeleteFunc(slices.Concat(c.Controllers, c.Routers), func(each *node) bool {
-				return each.Region != "east" || each.API == "" && !each.Transit
-			})
-			pauseNodes(burned...)
-			time.Sleep(8 * time.Second)
-			requireProgress("traffic flows without the east's data center")
-			resumeNodes(burned...)
-			c.waitForQuorum(c.Controllers...)
-			if areRoutersLast {
-				upgradeNodes(c.Routers)
-			}
-			requireProgress("no operation failed")
-			var successCount uint64
-			for _, each := range workloads {
-				successCount += each.successCount.Load()
-			}
-			t.Logf("success_count=%d", successCount)
-		})
+	binaryPath = earlierPath
+	return currentPath, earlierPath
+}
+
+// usesV041 reports whether binaryPath is v0.4.1, which has no policy feed, addressable services or keys for routers.
+func usesV041(t *testing.T) bool {
+	t.Helper()
+	return strings.HasPrefix(runHoldfast(t, "version").requireExit(0).Stdout, "holdfast 0.4.1 ")
+}
+
+// The documented order upgrades some controllers, the routers, and then the other controllers.
+func TestRollingUpgradeInDocumentedOrder(t *testing.T) { runRollingUpgrade(t, 2) }
+func TestRollingUpgradeOfRoutersFirst(t *testing.T)    { runRollingUpgrade(t, 0) }
+func TestRollingUpgradeOfRoutersLast(t *testing.T)     { runRollingUpgrade(t, 5) }
+
+// runRollingUpgrade upgrades earlyControllerCount controllers before the routers.
+func runRollingUpgrade(t *testing.T, earlyControllerCount int) {
+	currentPath, previousPath := useEarlierRelease(t, "HOLDFAST_PREVIOUS_BINARY")
+	lacksFeed := usesV041(t)
+	c := startRegionalCluster(t, map[string]int{"east": 8, "central": 2, "west": 2})
+	target := startEchoServer(t, "127.0.0.1:0").Addr().String()
+	var workloads []*workload
+	// Hosts and proxies of both releases run throughout, and never restart.
+	for index, path := range []string{previousPath, currentPath} {
+		binaryPath = path
+		c.startHost(target, "--router", "hosting-1", "--router", "hosting-2", "--instance", fmt.Sprint("release-", index))
 	}
+	for _, path := range []string{previousPath, currentPath} {
+		binaryPath = path
+		address := c.startProxy("scanner", "--router", "site-1", "--router", "site-2")
+		waitForEcho(t, address)
+		for range 4 {
+			workloads = append(workloads, startStream(t, address), startWorkload(t, func(uint64) error { return checkEcho(address) }))
+		}
+	}
+	requireProgress := func(description string) {
+		for _, each := range workloads {
+			each.requireProgress(description)
+		}
+	}
+	upgradeNodes := func(nodes []*node) {
+		for _, upgraded := range nodes {
+			upgraded.Stop()
+			requireProgress("traffic flows without " + upgraded.Name)
+			upgraded.Command[0] = currentPath
+			c.startNodes(upgraded)
+			c.waitForVoters(len(c.Controllers))
+			if upgraded.API != "" {
+				c.writeWithEachCommand(upgraded, previousPath, currentPath)
+			}
+			// A host or a device needs this long to return to a restarted router.
+			time.Sleep(3 * time.Second)
+			c.waitForUpgradeWarning(previousPath, lacksFeed)
+		}
+	}
+	areRoutersLast := earlyControllerCount == len(c.Controllers)
+	upgradeNodes(c.Controllers[:earlyControllerCount])
+	if !areRoutersLast {
+		upgradeNodes(c.Routers)
+	}
+	upgradeNodes(c.Controllers[earlyControllerCount:])
+	c.waitForActivation()
+	c.writeWithEachCommand(c.Controllers[0], previousPath, currentPath)
+	burned := slices.DeleteFunc(slices.Concat(c.Controllers, c.Routers), func(each *node) bool {
+		return each.Region != "east" || each.API == "" && !each.Transit
+	})
+	pauseNodes(burned...)
+	time.Sleep(8 * time.Second)
+	requireProgress("traffic flows without the east's data center")
+	resumeNodes(burned...)
+	c.waitForQuorum(c.Controllers...)
+	if areRoutersLast {
+		upgradeNodes(c.Routers)
+	}
+	requireProgress("no operation failed")
+	var successCount uint64
+	for _, each := range workloads {
+		successCount += each.successCount.Load()
+	}
+	t.Logf("success_count=%d", successCount)
 }
 
 // writeWithEachCommand makes the usual writes with each executable, through upgraded and through the controller
@@ -147,13 +160,13 @@ func (c *cluster) writeWithEachCommand(upgraded *node, paths ...string) {
 	c.waitForVoters(len(c.Controllers))
 }
 
-// waitForUpgradeWarning expects the warning exactly while previousPath runs some router and at most one controller.
-func (c *cluster) waitForUpgradeWarning(previousPath string) {
+// waitForUpgradeWarning expects the warning exactly while previousPath lacksFeed, and runs some router and at most one controller.
+func (c *cluster) waitForUpgradeWarning(previousPath string, lacksFeed bool) {
 	countPrevious := func(nodes []*node) int {
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(each *node) bool { return each.Command[0] != previousPath }))
 	}
 	routerCount := countPrevious(c.Routers)
-	isExpected := routerCount > 0 && countPrevious(c.Controllers) <= 1
+	isExpected := lacksFeed && routerCount > 0 && countPrevious(c.Controllers) <= 1
 	waitUntil(c.t, convergenceTimeout, "status reports the progress of the upgrade", func() error {
 		warnings := decodeOutput[struct{ Warnings []string }](c.runAsAdmin("cluster", "status")).Warnings
 		index := slices.IndexFunc(warnings, func(warning string) bool { return strings.Contains(warning, "without a policy feed") })

@@ -12,6 +12,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 )
 
 // minProcessCount applies on a small machine, because most tests of a cluster wait for timers.
@@ -22,17 +23,20 @@ func main() {
 	useRaceDetector := flag.Bool("race", false, "compile with the race detector")
 	coresPerTest := flag.Int("cores-per-test", 1, "run one test for each `COUNT` processors")
 	skipPattern := flag.String("skip", "^$", "omit the tests whose names match `REGEXP`")
+	runPattern := flag.String("run", "", "run only the tests whose names match `REGEXP`")
 	isVerbose := flag.Bool("v", false, "print the duration and the CPU time of each test")
 	flag.Parse()
 	skip, err := regexp.Compile(*skipPattern)
-	if err != nil || flag.NArg() == 0 || *coresPerTest < 1 {
-		log.Fatal("usage: isolate [-race] [-v] [-cores-per-test COUNT] [-skip REGEXP] PACKAGE...")
+	selected, runError := regexp.Compile(*runPattern)
+	if err != nil || runError != nil || flag.NArg() == 0 || *coresPerTest < 1 {
+		log.Fatal("usage: isolate [-race] [-v] [-cores-per-test COUNT] [-run REGEXP] [-skip REGEXP] PACKAGE...")
 	}
 	directory, err := os.MkdirTemp("", "holdfast-tests-")
 	if err != nil {
 		log.Fatal(err)
 	}
 	tests, err := buildTests(directory, flag.Args(), *useRaceDetector, skip)
+	tests = slices.DeleteFunc(tests, func(each test) bool { return !selected.MatchString(each.name) })
 	var counts map[outcome]int
 	if err == nil {
 		processCount := max(minProcessCount, runtime.GOMAXPROCS(0) / *coresPerTest)
