@@ -17,8 +17,6 @@ const (
 	// rebindBound replaces it after a grant. It covers a denied device's backoff.
 	rebindBound = 40 * time.Second
 	leakBound   = time.Minute
-	// idleDeviceBound is how long a router may keep the listener of an idle, addressable host that has vanished.
-	idleDeviceBound = 90 * time.Second
 	// accessLeakBound is how long an egress may keep an allowed access that nothing uses.
 	accessLeakBound = 75 * time.Second
 )
@@ -159,9 +157,6 @@ func (w *world) checkLeaks() {
 	}
 	if streamCount := len(w.listSurvivors()); circuitCount != streamCount {
 		w.fail(invariantLeak, "the ingresses hold %d circuits for %d streams", circuitCount, streamCount)
-	}
-	if w.addressableService != "" {
-		w.runFor(idleDeviceBound - leakBound)
 	}
 	terminatorCount, attachedCount, offeredCount := 0, 0, 0
 	for _, r := range w.routers {
