@@ -1,10 +1,12 @@
 package sdk_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -12,6 +14,11 @@ import (
 // Only edge-2 hears of the loss, and its statement reaches the host after a dial that follows the attribute's return.
 func TestDelayedStatementKeepsConnectionWithRestoredAttribute(t *testing.T) {
 	t.Parallel()
+	testcluster.RunUntilConclusive(t, dialBeforeDelayedStatement)
+}
+
+// dialBeforeDelayedStatement returns an error if the dial was so late that the statement may have preceded it.
+func dialBeforeDelayedStatement(t *testing.T) error {
 	const statementDelay = 2 * time.Second
 	c := startCluster(t, clusterOptions{})
 	withAttribute := &apiv1.Identity{Name: "device", Attributes: []string{"payroll"}}
@@ -35,11 +42,15 @@ func TestDelayedStatementKeepsConnectionWithRestoredAttribute(t *testing.T) {
 
 	presenting := c.acceptFrom(device, listener)
 	if len(presenting.PeerAttributes()) == 0 {
-		t.Skipf("the dial took over %s, so the statement preceded it", statementDelay/2)
+		if elapsed := time.Since(c.start) - cutAt; elapsed >= statementDelay {
+			return fmt.Errorf("the dial ended %s after the cut began, expected less than %s", elapsed, statementDelay)
+		}
+		t.Fatal("the connection has no attribute, although the statement of its loss is still delayed")
 	}
 	select {
 	case <-presenting.Done():
 		t.Errorf("error = %v, expected that the connection stays open", presenting.Err())
 	case <-time.After(3 * statementDelay):
 	}
+	return nil
 }

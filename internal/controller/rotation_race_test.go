@@ -43,6 +43,11 @@ func (c *testCluster) expectControllersUnderRoot(rootKeyFile string, expectedCou
 }
 
 func TestAdditionThatFollowsAConcurrentRotationIsUndone(t *testing.T) {
+	testcluster.RunUntilConclusive(t, addControllerDuringRotation)
+}
+
+// addControllerDuringRotation returns the addition's error if a stall of the machine can explain it.
+func addControllerDuringRotation(t *testing.T) error {
 	c, directory, rootKeyFile := startCluster(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "root-key.pem")
 	rotateOnce := sync.OnceFunc(func() { c.rotateRoot(c.Files.RootKeyFile, rootKeyFile) })
 	// The first request after the member's files are saved is the write.
@@ -53,13 +58,14 @@ func TestAdditionThatFollowsAConcurrentRotationIsUndone(t *testing.T) {
 	})
 	_, err := bootstrap.AddController(t.Context(), admin, c.Files.RootKeyFile, c.DescribeMember(1), directory)
 	if apierror.CodeOf(err) == apierror.NoQuorum || errors.Is(err, apierror.OutcomeUnknown) {
-		t.Skipf("the machine stalled the cluster: %v", err)
+		return err
 	}
 	requireCode(t, "addition", err, apierror.Conflict)
 	c.expectControllersUnderRoot(rootKeyFile, 1)
 	testcluster.RetryTransient(c, func(ctx context.Context) (bootstrap.ControllerFiles, error) {
 		return bootstrap.AddController(ctx, c.Admin, rootKeyFile, c.DescribeMember(1), directory)
 	})
+	return nil
 }
 
 func TestRotationCoversAControllerThatIsAddedBeforeItsWrite(t *testing.T) {
