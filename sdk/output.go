@@ -27,6 +27,9 @@ const directoryTimeout = 30 * time.Second
 // observerTimeout bounds the delay of a login by a slow login observer.
 const observerTimeout = time.Second
 
+// socketRenewalInterval bounds how long a pending connect keeps a device from using a new address.
+const socketRenewalInterval = 4 * time.Second
+
 const closeFlushTimeout = time.Second
 
 // A service view is the largest frame.
@@ -46,7 +49,7 @@ func (o output) Connect(attachment *client.Attachment, timeout time.Duration) {
 // connectRouter does the steps of client.Output.Connect, and leaves the frames to another goroutine.
 func (c *Client) connectRouter(attachment *client.Attachment, timeout time.Duration) error {
 	router := attachment.Router()
-	socket, roundTrip, err := netdial.DialTimed(c.lifetime, c.options.network.Dial, router.Address, timeout)
+	socket, roundTrip, err := netdial.DialRenewing(c.lifetime, c.options.network.Dial, router.Address, timeout, socketRenewalInterval)
 	if err != nil {
 		return err
 	}
