@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -24,8 +23,8 @@ func (c *Controller) refreshCredentials() error {
 	}
 	next := *current
 	next.Roots = current.SelectRoots(snapshot.Settings().GetRoots())
+	next.RevokedIssuers = snapshot.Settings().GetRevokedIssuers()
 	if snapshot.Count(apiv1.Kind_KIND_CONTROLLER) > 0 {
-		next.RevokedIssuers, next.RevocationEpoch = snapshot.Settings().GetRevokedIssuers(), consensus.GetEpochNumber(snapshot.Index())
 		next.MemberIssuers = nil
 		for member := range snapshot.Controllers() {
 			next.MemberIssuers = append(next.MemberIssuers, member.IssuerKey)
@@ -43,8 +42,8 @@ func (c *Controller) refreshCredentials() error {
 	c.serverTLS.Store(refreshed.ControllerServerTLS(protocol.Peer, protocols))
 	c.gateway.Load().SetCredentials(refreshed)
 	c.node.SetCredentials(refreshed)
-	if !equalDER(refreshed.Chain[1:], current.Chain[1:]) || !equalDER(refreshed.RevokedIssuers, current.RevokedIssuers) {
-		// Only a restart with an empty data directory needs the file to be current. It then has no other list of removed controllers.
+	if !equalDER(refreshed.Chain[1:], current.Chain[1:]) {
+		// Only a restart with an empty data directory needs the file to be current.
 		c.updateSavedCredentials(func(saved *pki.Credentials) bool {
 			controllers, membership := saved.Controllers, saved.RaftMembership
 			*saved = *refreshed

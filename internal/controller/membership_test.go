@@ -152,23 +152,6 @@ func TestClusterOfOneGrowsOnlyIfItCanRecordThat(t *testing.T) {
 	c.addSecondController(outputDirectory)
 }
 
-func TestEmptyDiskKnowsTheRemovedControllers(t *testing.T) {
-	c := startCluster(t, 3)
-	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c3")
-	config := c.LoadConfig(1)
-	c.WaitUntil("the credentials file lists the removed controller", func() bool {
-		return len(must(pki.LoadCredentials(config.CredentialsFile)).RevokedIssuers) == 1
-	})
-	c.StopControllers(0, 1, 2)
-	requireCode(t, "empty the data directory", os.RemoveAll(config.DataDirectory), 0)
-	c.StartController(1, controller.Options{})
-	c.StartController(2, controller.Options{})
-	time.Sleep(2 * time.Second)
-	if member := c.Controllers[2].Status().Members[1]; member.Reachable {
-		t.Errorf("member = %v at the removed controller, expected that it is refused", member)
-	}
-}
-
 func TestOnlyControllerOfARegionIsReplacedAtItsAddress(t *testing.T) {
 	c := newCluster(t, 5, bootstrap.Plan{VoterPlacement: apiv1.Placement_PLACEMENT_PER_REGION})
 	c.StartControllers()

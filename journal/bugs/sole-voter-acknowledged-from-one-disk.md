@@ -14,6 +14,10 @@
 
 **Found by the new seeds:** In seeds 1 and 871 of `TestSeedsWithASoleVoter`, the voter had an old disk that no counter exposed, and its standby had compacted the missing entries. It waited for ever, and status suggested `trust-disk`. A sole voter that learns of committed entries beyond its log, and cannot copy them, now gives up its vote, so that a recovery is permitted.
 
+**Found by a tester (a model) in this fix:** A restarted, trusted voter and its standby each waited for the other, because the voter's renewal needs that standby. A sole voter that leads now counts as current. The removal of the last standby left one disk, and is refused.
+
+**What remains:** While every standby is down, no other controller can join. Letting that change commit alone would let an old copy of the voter, beside a returning standby, lose the new member's writes. A recovery on the voter loses nothing. Beside one-way links, its `OUTCOME_UNKNOWN` takes up to 1.3 s.
+
 **Cost:** A write at a sole voter waits for a standby's sync. If all standbys are lost for good, writes need a forced recovery.
 
 **Tests:** `sole_voter_test.go` in the consensus simulation, and the checker "P1 second disk" of every seed.

@@ -68,7 +68,9 @@ func (c *Core) requestCatchUp() {
 	var source *peer
 	for _, peer := range c.peers {
 		// A peer without quorum may be about to be fenced, and an empty disk that copied it would be too.
-		if !c.isReachable(peer) || c.differsFrom(peer.id) || peer.index <= tail.index || tail.index == 0 && !peer.status.Quorum {
+		// A sole voter that leads may need that disk for its quorum.
+		isCurrent := peer.status.GetQuorum() || peer.status.GetIsSoleVoter() && peer.status.HasRenewedSinceStart
+		if !c.isReachable(peer) || c.differsFrom(peer.id) || peer.index <= tail.index || tail.index == 0 && !isCurrent {
 			continue
 		}
 		if source == nil || peer.catchUpAskedAt < source.catchUpAskedAt {

@@ -112,7 +112,12 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 	}
 	isRemoved := func(controller *wirev1.ControllerInfo) bool { return slices.Contains(names, controller.Name) }
 	remaining := slices.DeleteFunc(slices.Clone(c.served.Controllers), isRemoved)
+	keepsLearner := slices.ContainsFunc(c.listEligibleMembers(), func(member *peerv1.Member) bool { return member.Learner && !isRemoved(c.findDesired(member)) })
+	removesLastLearner := c.countVoters(isAnyMember) == 1 && len(c.listEligibleMembers()) > 1 && !keepsLearner
 	switch {
+	case removesLastLearner && len(remaining) > 1:
+		return nil, apierror.New(apierror.Conflict, "removing %q would leave each write on the disk of the only voter; first start another controller, "+
+			"and wait until `cluster status` shows it as ready, or remove the controllers that have not joined", names)
 	// The state machine refuses to remove the last controller.
 	case len(vacatedRegions) == 0 || len(remaining) == 0:
 		return nil, nil
@@ -121,6 +126,8 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 	case len(reachable) <= len(unreachable):
 		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority: reachable_voters=%q unreachable_voters=%q; first start or remove a voter that is unreachable or has a stalled disk",
 			names, reachable, unreachable)
+	case !c.hasLinkedMajority(required, len(reachable)+len(unreachable)):
+		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority, because the voters %q do not reach each other; first restore the network between them", names, reachable)
 	case len(reachable) < minPlacedVoterCount && len(remaining) > 1:
 		i := slices.IndexFunc(c.log.membership.Members, func(member *peerv1.Member) bool {
 			controller := c.findDesired(member)
@@ -134,6 +141,18 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 		required = append(required, c.findDesired(c.log.membership.Members[i]))
 	}
 	return required, nil
+}
+
+// hasLinkedMajority reports whether one of voters, which this member reaches, exchanges messages with a majority of voterCount.
+func (c *Core) hasLinkedMajority(voters []*wirev1.ControllerInfo, voterCount int) bool {
+	isSilent := func(sender, receiver *wirev1.ControllerInfo) bool {
+		peer := c.findPeer(ids.Controller(receiver.Id))
+		return peer != nil && slices.Contains(peer.status.GetSilentIds(), sender.Id)
+	}
+	return slices.ContainsFunc(voters, func(leader *wirev1.ControllerInfo) bool {
+		linked := slices.DeleteFunc(slices.Clone(voters), func(other *wirev1.ControllerInfo) bool { return isSilent(leader, other) || isSilent(other, leader) })
+		return len(linked) > voterCount/2
+	})
 }
 
 // hasStalledDisk requires an intact member.

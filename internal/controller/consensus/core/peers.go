@@ -205,7 +205,7 @@ func (c *Core) sendStatus(receiver *peer) {
 		MaxRevision:        c.config.MaxRevision,
 		NeedsStalledDisk:   c.isCommitBlocked(),
 
-		HasRenewedSinceStart: c.renewal.hasRenewedSinceStart,
+		HasRenewedSinceStart: c.renewal.hasRenewedSinceStart || c.leadsAsSoleVoter(),
 		Voters:               c.describeVoters(),
 		Starved:              c.isStarved(),
 		SilentIds:            c.listSilentIDs(),

@@ -20,6 +20,9 @@ func (c *Core) isSoleVoter() bool {
 	})
 }
 
+// leadsAsSoleVoter proves as much about the log as a renewal, which itself waits for a learner that needs this proof.
+func (c *Core) leadsAsSoleVoter() bool { return c.election.isLeader && c.isSoleVoter() }
+
 // needsSecondDisk reports whether this member is the only voter, and has a learner or is replacing the Raft ID of one.
 func (c *Core) needsSecondDisk() bool {
 	if own := c.findMember(c.config.Self); own == nil || own.Learner || c.countVoters(isAnyMember) != 1 {

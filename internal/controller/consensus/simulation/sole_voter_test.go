@@ -148,3 +148,58 @@ func TestClusterOfOneReliesOnNoMemberThatItCannotRecord(t *testing.T) {
 		t.Error("writes do not resume once the record is stored")
 	}
 }
+
+func TestTrustedSoleVoterIsEnoughForItsOnlyRunningStandby(t *testing.T) {
+	for _, emptiesDisk := range []bool{false, true} {
+		w, voter, standbys := startSoleVoter(t)
+		if w.crashRegion("east"); emptiesDisk {
+			standbys[0].disk = newDisk()
+		}
+		voter.start()
+		standbys[0].start()
+		w.advance(3 * time.Second)
+		w.trustDisks(voter)
+		w.advance(10 * time.Second)
+		w.requireWrite(t, voter)
+	}
+}
+
+func TestLastStandbyOfASoleVoterCannotBeRemoved(t *testing.T) {
+	_, voter, _ := startSoleVoter(t)
+	if _, err := voter.process.core.CheckRemoval([]string{"2", "3"}); !errors.Is(err, apierror.Conflict) {
+		t.Errorf("error = %v, expected CONFLICT", err)
+	}
+}
+
+func TestRemovalNeedsALinkBetweenTheRemainingVoters(t *testing.T) {
+	w := startThreeMembers()
+	w.network.cuts[1][3].active = true
+	w.advance(3 * time.Second)
+	if _, err := w.machines[1].process.core.CheckRemoval([]string{"2"}); !errors.Is(err, apierror.Conflict) {
+		t.Errorf("error = %v, expected CONFLICT", err)
+	}
+}
+
+// See journal/bugs/sole-voter-acknowledged-from-one-disk.md.
+func TestKnownIssueSoleVoterWithoutStandbysAdmitsNoController(t *testing.T) {
+	w, _, standbys := startSoleVoter(t)
+	for _, standby := range standbys {
+		standby.crash()
+	}
+	w.machines[3].disk = newDisk()
+	w.machines[3].start()
+	if !w.waitForWrite(10 * time.Second) {
+		t.Skip("expected failure: a new member needs a second disk, so only a standby or a forced recovery restores writes")
+	}
+	t.Error("the known issue no longer shows")
+}
+
+func TestKnownIssueSoleVoterAnswersLateBesideOneWayLinks(t *testing.T) {
+	w, voter, _ := startSoleVoter(t)
+	w.cutForGood(func(from, _ *machine) bool { return from == voter })
+	write := w.submit(voter.process, core.KindWrite, "write", commandPut)
+	if w.advance(750 * time.Millisecond); write.response == nil {
+		t.Skip("expected failure: the write ends only once the standbys report a second of silence")
+	}
+	t.Error("the known issue no longer shows")
+}
