@@ -16,8 +16,18 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
-// A router that reaches no current controller connects to one through a neighbor. It sends the controller's ID, and the
+// A router that reaches too few current controllers connects to others through a neighbor. It sends the controller's ID, and the
 // neighbor then copies bytes. TLS runs from the router to the controller inside, so the neighbor can only delay or drop them.
+
+// additionalProxyFlag marks the controller's ID if the router has another such connection. A neighbor of v0.5.0, which
+// would end that one, then finds no member and refuses.
+const additionalProxyFlag = 1 << 31
+
+// proxyKey identifies a connection through this router.
+type proxyKey struct {
+	neighbor   ids.Router
+	controller ids.Controller
+}
 
 // dialProxy makes one attempt in the background, and serves the connection until it ends. It requires the lock.
 func (r *Router) dialProxy(neighbor ids.Router, controller ids.Controller) {
@@ -25,7 +35,10 @@ func (r *Router) dialProxy(neighbor ids.Router, controller ids.Controller) {
 	if dialer == nil || len(dialer.addresses) == 0 {
 		return
 	}
-	proxy := proxyDialer{r, dialer.addresses[len(dialer.addresses)-1].address, controller}
+	proxy := proxyDialer{r, dialer.addresses[len(dialer.addresses)-1].address, uint32(controller)}
+	if r.node.Pool.HasProxiedSession() {
+		proxy.encodedID |= additionalProxyFlag
+	}
 	address := r.node.Pool.FindController(controller).GetAddress()
 	go func() {
 		_, err := r.serveControl(r.ctx, proxy, address, r.node.Pool.AddProxied)
@@ -35,11 +48,11 @@ func (r *Router) dialProxy(neighbor ids.Router, controller ids.Controller) {
 	}()
 }
 
-// proxyDialer implements transport.Dialer. It reaches controller whatever the address.
+// proxyDialer implements transport.Dialer. It reaches the controller of encodedID whatever the address.
 type proxyDialer struct {
 	router          *Router
 	neighborAddress string
-	controller      ids.Controller
+	encodedID       uint32
 }
 
 func (d proxyDialer) Dial(ctx context.Context, _ string) (net.Conn, error) {
@@ -49,14 +62,14 @@ func (d proxyDialer) Dial(ctx context.Context, _ string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := secured.Write(binary.BigEndian.AppendUint32(nil, uint32(d.controller))); err != nil {
+	if _, err := secured.Write(binary.BigEndian.AppendUint32(nil, d.encodedID)); err != nil {
 		_ = secured.Close()
 		return nil, err
 	}
 	return secured, nil
 }
 
-// serveProxy returns when the connection ends. Each neighbor has one, and its next ends the last.
+// serveProxy returns when the connection ends. Each neighbor has one to each controller, and its next ends the last.
 func (r *Router) serveProxy(secured *tls.Conn) error {
 	// A close of secured itself could wait for a peer that does not read.
 	closeNeighbor := func() { _ = secured.NetConn().Close() }
@@ -74,15 +87,15 @@ func (r *Router) serveProxy(secured *tls.Conn) error {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	neighbor, controller := ids.Router(peer.ID), ids.Controller(binary.BigEndian.Uint32(encodedID[:]))
+	neighbor, controller := ids.Router(peer.ID), ids.Controller(binary.BigEndian.Uint32(encodedID[:])&^additionalProxyFlag)
 	var address string
 	var isAllowed bool
 	r.runStep(func(clock.Instant) {
 		if address, isAllowed = r.node.FindProxyTarget(neighbor, peer.PublicKey, controller); isAllowed {
-			if stopPrevious := r.proxyStoppers[neighbor]; stopPrevious != nil {
+			if stopPrevious := r.proxyStoppers[proxyKey{neighbor, controller}]; stopPrevious != nil {
 				stopPrevious()
 			}
-			r.proxyStoppers[neighbor] = cancel
+			r.proxyStoppers[proxyKey{neighbor, controller}] = cancel
 		}
 	})
 	if !isAllowed {

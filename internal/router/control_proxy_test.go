@@ -5,30 +5,32 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// firewalledNetwork can refuse one address.
+// firewalledNetwork can refuse addresses.
 type firewalledNetwork struct {
 	transport.TCP
-	mutex          sync.Mutex
-	refusedAddress string
-	dialed         map[string]net.Conn
+	mutex            sync.Mutex
+	refusedAddresses []string
+	dialed           map[string]net.Conn
 }
 
 func (n *firewalledNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if address == n.refusedAddress {
+	if slices.Contains(n.refusedAddresses, address) {
 		return nil, net.ErrClosed
 	}
 	conn, err := n.TCP.Dial(ctx, address)
@@ -38,18 +40,19 @@ func (n *firewalledNetwork) Dial(ctx context.Context, address string) (net.Conn,
 	return conn, err
 }
 
-func (n *firewalledNetwork) refuse(address string) {
+func (n *firewalledNetwork) refuse(addresses ...string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.refusedAddress = address
-	_ = n.dialed[address].Close()
+	n.refusedAddresses = addresses
+	for _, address := range addresses {
+		_ = n.dialed[address].Close()
+	}
 }
 
-func TestRouterReachesControllerThroughNeighbor(t *testing.T) {
-	t.Parallel()
-	network := &firewalledNetwork{dialed: map[string]net.Conn{}}
+// startFirewalledEdge returns an edge router on network, once it has its link to the only transit router.
+func startFirewalledEdge(t *testing.T, network *firewalledNetwork, controllerCount int) (*router.Router, *pki.Credentials, *testcluster.Cluster) {
 	f := testcluster.New(t, testcluster.Options{
-		ControllerCount: 1, Logger: slog.New(slog.DiscardHandler),
+		ControllerCount: controllerCount, Logger: slog.New(slog.DiscardHandler),
 		Enrolled: []store.Body{&apiv1.Router{Name: "transit", Region: "east", Transit: true}, &apiv1.Router{Name: "edge", Region: "east"}},
 		NewNetwork: func(name string) transport.Network {
 			if name == "edge" {
@@ -63,6 +66,13 @@ func TestRouterReachesControllerThroughNeighbor(t *testing.T) {
 	credentials := f.IssueCredentials(pki.RoleRouter, "edge")
 	edge := f.StartRouter(credentials)
 	f.WaitUntil("the edge router has its link", func() bool { return edge.Stats().LinksUp == 1 })
+	return edge, credentials, f
+}
+
+func TestRouterReachesControllerThroughNeighbor(t *testing.T) {
+	t.Parallel()
+	network := &firewalledNetwork{dialed: map[string]net.Conn{}}
+	edge, credentials, f := startFirewalledEdge(t, network, 1)
 	network.refuse(credentials.Controllers[0])
 	f.WaitUntil("the edge router has lost the controller", func() bool { return edge.Stats().ControllersReady == 0 })
 	f.WaitUntil("the edge router reaches the controller again", func() bool { return edge.Stats().ControllersReady == 1 })
@@ -88,4 +98,14 @@ func TestProxyServesOnlyNeighborsAndReachesOnlyMembers(t *testing.T) {
 			t.Errorf("%s: handshake error=%v, expected success=%t", name, err, testCase.expectedAnswer)
 		}
 	}
+}
+
+func TestRouterReachesAMajorityThroughOneNeighbor(t *testing.T) {
+	t.Parallel()
+	network := &firewalledNetwork{dialed: map[string]net.Conn{}}
+	edge, credentials, f := startFirewalledEdge(t, network, 3)
+	f.WaitUntil("the edge router has every controller", func() bool { return edge.Stats().ControllersReady == 3 })
+	network.refuse(credentials.Controllers...)
+	f.WaitUntil("the edge router has lost the controllers", func() bool { return edge.Stats().ControllersReady == 0 })
+	f.WaitUntil("the edge router reaches a majority", func() bool { return edge.Stats().ControllersReady >= 2 })
 }

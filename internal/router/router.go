@@ -104,8 +104,8 @@ type Router struct {
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
-	// proxyStoppers holds the function that ends each neighbor's last connection to a controller through this router.
-	proxyStoppers map[ids.Router]context.CancelFunc
+	// proxyStoppers holds the function that ends each neighbor's last connection to each controller through this router.
+	proxyStoppers map[proxyKey]context.CancelFunc
 	// rootsChanged is closed and replaced when the trusted roots change.
 	rootsChanged chan struct{}
 	// presented describes the certificate of each control connection.
@@ -128,7 +128,7 @@ func Start(options Options) (*Router, error) {
 	r := &Router{
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
 		linkKeyLifetime: cmp.Or(options.LinkKeyLifetime, defaultLinkKeyLifetime), controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
-		presented: map[*controllers.Session]presentedCertificate{}, rootsChanged: make(chan struct{}), proxyStoppers: map[ids.Router]context.CancelFunc{},
+		presented: map[*controllers.Session]presentedCertificate{}, rootsChanged: make(chan struct{}), proxyStoppers: map[proxyKey]context.CancelFunc{},
 	}
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err

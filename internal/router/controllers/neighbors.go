@@ -1,6 +1,7 @@
 package controllers
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 	"time"
@@ -11,18 +12,21 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// A router without a current controller asks its neighbors what they know. A neighbor may lie, so its answer only
+// A controller knows only the listeners of the routers that it hears, so any two routers need one in common. Each therefore
+// keeps connections to a majority of the controllers, and asks its neighbors for what it lacks. A neighbor may lie, so its answer only
 // offers a path to a controller, which TLS authenticates, and a time that no endpoint and no controller relies on.
 
-// NeighborInterval is how long a router goes without a current controller before it asks its neighbors, and again.
+// NeighborInterval is how long a router goes without a majority of current controllers before it asks its neighbors, and again.
 const NeighborInterval = protocol.CloseTimeout
 
 // neighborState is a Pool's part in that.
 type neighborState struct {
-	// currentAt is the last heartbeat with a current controller, or the router's start.
+	// currentAt is the last heartbeat with a majority of current controllers, or the router's start.
 	currentAt clock.Instant
-	// proxies holds the paths that neighbors have offered since the last heartbeat.
+	// proxies holds the offered paths that have not been tried.
 	proxies []Proxy
+	// offeredAt holds the first heartbeat with an offer of each controller in proxies.
+	offeredAt map[ids.Controller]clock.Instant
 	// borrowedOrigin is cluster time at Instant 0 of the boot clock, as the neighbors have told it, or the zero Time.
 	borrowedOrigin time.Time
 	// borrowedAt is when it was first set, on the boot clock.
@@ -39,16 +43,35 @@ type Proxy struct {
 
 // NeedsProxy must be called at each heartbeat.
 func (p *Pool) NeedsProxy(now clock.Instant) bool {
-	if p.hasCurrent {
+	currentCount := 0
+	for _, session := range p.sessions {
+		if isCurrentSession(session) {
+			currentCount++
+		}
+	}
+	if p.isMajority(currentCount) {
 		p.currentAt = now
 	}
 	return now.Sub(p.currentAt) >= NeighborInterval
 }
 
+func isCurrentSession(session *Session) bool {
+	return session.IsResponsive() && session.isYoungerThan(currentAge)
+}
+
+func (p *Pool) isMajority(controllerCount int) bool {
+	return controllerCount > len(p.Config().GetControllers())/2
+}
+
+// HasProxiedSession reports whether a connection to a current controller leads through a neighbor.
+func (p *Pool) HasProxiedSession() bool {
+	return slices.ContainsFunc(p.sessions, func(session *Session) bool { return session.isProxied && isCurrentSession(session) })
+}
+
 // ListProxyTargets returns the current controllers to which the router has a direct connection.
 func (p *Pool) ListProxyTargets() (controllerIDs []uint32) {
 	for _, session := range p.sessions {
-		if session.IsResponsive() && session.isYoungerThan(currentAge) && !session.isProxied {
+		if isCurrentSession(session) && !session.isProxied {
 			controllerIDs = append(controllerIDs, uint32(session.id))
 		}
 	}
@@ -122,22 +145,36 @@ func (p *Pool) lacksKnowledgeOf(status *wirev1.NeighborStatus) bool {
 	return status.LossIndex > lossIndex || status.BlockDigest != 0 && status.BlockDigest != digest
 }
 
-// TakeProxy returns one of the offered paths at random, if the router still has no current controller. It is called at each heartbeat.
+// TakeProxy returns one of the offered paths at random, if the router still lacks a majority. It is called at each heartbeat.
 func (p *Pool) TakeProxy(now clock.Instant) (_ Proxy, isFound bool) {
-	hasDirectCurrent := len(p.ListProxyTargets()) > 0
-	offered := slices.DeleteFunc(p.proxies, func(proxy Proxy) bool { return p.findSession(proxy.Controller) != nil })
-	p.proxies = nil
-	isFound = len(offered) > 0 && p.NeedsProxy(now) && !p.IsDuplicate()
+	directCount := len(p.ListProxyTargets())
 	for _, session := range p.sessions {
-		// A router has at most one such connection, and none that it does not need.
-		if session.isProxied && (isFound || hasDirectCurrent) {
+		if session.isProxied && p.isMajority(directCount) {
 			p.Remove(now, session)
 		}
 	}
-	if !isFound {
+	isNeeded := p.NeedsProxy(now) && !p.IsDuplicate()
+	p.proxies = slices.DeleteFunc(p.proxies, func(proxy Proxy) bool { return !isNeeded || p.findSession(proxy.Controller) != nil })
+	if len(p.proxies) == 0 {
+		p.offeredAt = nil
 		return Proxy{}, false
 	}
-	return offered[p.Random.IntN(len(offered))], true
+	offeredAt := map[ids.Controller]clock.Instant{}
+	var candidates []Proxy
+	for _, proxy := range p.proxies {
+		offeredAt[proxy.Controller] = cmp.Or(p.offeredAt[proxy.Controller], now)
+		// A controller that has just returned would otherwise get two connections from many routers.
+		if directCount == 0 || now.Sub(offeredAt[proxy.Controller]) >= NeighborInterval {
+			candidates = append(candidates, proxy)
+		}
+	}
+	if p.offeredAt = offeredAt; len(candidates) == 0 {
+		return Proxy{}, false
+	}
+	taken := candidates[p.Random.IntN(len(candidates))]
+	p.proxies = slices.DeleteFunc(p.proxies, func(proxy Proxy) bool { return proxy.Controller == taken.Controller })
+	delete(p.offeredAt, taken.Controller)
+	return taken, true
 }
 
 // findSession returns nil if the controller has no connection.

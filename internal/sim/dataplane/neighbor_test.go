@@ -127,6 +127,32 @@ func TestProxiedConnectionOutlastsItsNeighborAndEndsWithTheCut(t *testing.T) {
 	s.waitUntil("the router has only direct connections", proxyBound, pool.IsComplete)
 }
 
+func TestRoutersThatReachDifferentControllersGetOneInCommon(t *testing.T) {
+	s := newScript(t, enableProxies)
+	controllers := s.listProcesses(isController)
+	s.cut(s.listRouters(1, 2), controllers[2:], false)
+	s.cut(s.listRouters(3, 4), controllers[:2], false)
+	s.runFor(proxyBound)
+	ingressIDs, egressIDs := s.findRouter(1).node.Pool.ListHeardIDs(clock.Never), s.findRouter(3).node.Pool.ListHeardIDs(clock.Never)
+	if !slices.ContainsFunc(ingressIDs, func(id uint32) bool { return slices.Contains(egressIDs, id) }) {
+		t.Errorf("the ingress hears controllers %v and the egress %v, expected one in common", ingressIDs, egressIDs)
+	}
+	s.expectRequest(time.Second)
+}
+
+func TestReturnOfControllersCausesNoProxyAttempt(t *testing.T) {
+	s := newScript(t, enableProxies)
+	controllers := s.listProcesses(isController)
+	healEdges, healTransits := s.cut(s.listRouters(1, 2, 3, 4), controllers[:2], false), s.cut(s.listProcesses(isRouter)[4:], controllers[:2], false)
+	s.runFor(time.Minute)
+	healTransits()
+	s.runFor(time.Second)
+	healEdges()
+	if s.runFor(time.Minute); s.counts["proxy attempts"] != 0 {
+		t.Errorf("attempt_count=%d, although the direct connections returned a second after the neighbors'", s.counts["proxy attempts"])
+	}
+}
+
 func TestLossOfQuorumCausesNoProxyAttempt(t *testing.T) {
 	s := newScript(t, enableProxies)
 	s.expectRequest(time.Second)
