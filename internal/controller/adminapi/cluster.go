@@ -44,7 +44,7 @@ func (s *Server) StepTime(ctx context.Context, request *apiv1.StepTimeRequest) (
 	if err != nil {
 		return nil, err
 	}
-	step, err := s.Node.StepTime(ctx, time.UnixMilli(request.WallMs), request.DryRun)
+	step, err := s.stepClusterTime(ctx, time.UnixMilli(request.WallMs), request.DryRun)
 	if !request.DryRun {
 		s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeWrite, Actor: admin.Name, Target: "step cluster time", Detail: fmt.Sprintf("step=%s", step.Size)}, err)
 	}

@@ -215,8 +215,8 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if request.Transaction == nil {
 		return nil, apierror.New(apierror.InvalidArgument, "transaction is required")
 	}
-	// Only a controller may activate a revision.
-	request.Transaction.Revision = 0
+	// Only a controller may activate a revision, or record a step of cluster time.
+	request.Transaction.Revision, request.Transaction.TimeStep = 0, nil
 	if request.DryRun {
 		return s.evaluateDryRun(ctx, request)
 	}

@@ -145,3 +145,21 @@ func TestDeletionVoidsOnlyABlockThatItCertainlyFollows(t *testing.T) {
 		}
 	}
 }
+
+func TestStepOfClusterTimeLetsNoEarlierDeletionVoidABlock(t *testing.T) {
+	const stepSize = time.Hour
+	for deletionLead, expected := range map[time.Duration]bool{-time.Minute: true, time.Minute: false} {
+		cutOff, majority := newActivatedReplicas(t)
+		cutOff.block("admin", "scanner")
+		for range 2 {
+			majority.apply(&apiv1.Transaction{TimeStep: &apiv1.TimeStep{Id: 1, SizeMs: stepSize.Milliseconds()}})
+		}
+		majority.status.ClusterTime = cutOff.status.ClusterTime.Add(stepSize + deletionLead)
+		majority.apply(newDelete("scanner"))
+		majority.apply(store.Put(&apiv1.Identity{Name: "scanner"}))
+		cutOff.shareWith(majority)
+		if majority.regainQuorum(); majority.findIdentity("scanner").Blocked != expected {
+			t.Errorf("deletion_lead=%s: blocked=%t, expected %t", deletionLead, !expected, expected)
+		}
+	}
+}

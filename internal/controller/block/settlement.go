@@ -50,7 +50,7 @@ func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 	}
 	isDated := block.DecidedMs != 0
 	switch {
-	case isDated && isByName(block) && snapshot.FindDeletionTime(block.Identity) >= block.DecidedMs:
+	case isDated && isByName(block) && snapshot.FindDeletionTime(block.Identity) >= block.DecidedMs+snapshot.SumTimeStepsAfter(block.Index):
 		return Refused
 	case snapshot.Index() < block.Index:
 		return Pending

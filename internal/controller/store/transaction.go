@@ -124,7 +124,7 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	e := &edit{Snapshot: base.advance(index), owner: owner, base: base, transaction: transaction, revision: revision, result: &apiv1.TransactionResult{}}
 	e.activateRevision()
 	for _, step := range []func() error{
-		e.prepareAndDelete, e.checkNameClaimsInLog, e.applyPuts, e.applyUpdates, e.checkEnrollments, e.updateAuthorityHistory, e.extendBlocksToSubjects,
+		e.prepareAndDelete, e.checkNameClaimsInLog, e.applyPuts, e.applyUpdates, e.checkEnrollments, e.updateAuthorityHistory, e.recordTimeStep, e.extendBlocksToSubjects,
 		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAddressableServices, e.checkPlacement, e.checkAssertions,
 	} {
 		if err := step(); err != nil {

@@ -2762,6 +2762,8 @@ type Transaction struct {
 	// Limits expected_index to services, policies, routers, terminators and host settings, so that devices that enroll
 	// cause no CONFLICT. It still covers identities if a put names one that exists. It has no effect before revision 4.
 	HasNarrowCondition bool `protobuf:"varint,15,opt,name=has_narrow_condition,json=hasNarrowCondition,proto3" json:"has_narrow_condition,omitempty"`
+	// Set only by a controller, from revision 4 on.
+	TimeStep *TimeStep `protobuf:"bytes,16,opt,name=time_step,json=timeStep,proto3" json:"time_step,omitempty"`
 	// Cluster time, against which enrollment tokens expire. In a replicated
 	// command the log entry's time replaces it.
 	TimeMs int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -2864,6 +2866,13 @@ func (x *Transaction) GetHasNarrowCondition() bool {
 		return x.HasNarrowCondition
 	}
 	return false
+}
+
+func (x *Transaction) GetTimeStep() *TimeStep {
+	if x != nil {
+		return x.TimeStep
+	}
+	return nil
 }
 
 func (x *Transaction) GetTimeMs() int64 {
@@ -3905,8 +3914,10 @@ type AuthorityHistory struct {
 	LastHelpdeskIndex uint64 `protobuf:"varint,2,opt,name=last_helpdesk_index,json=lastHelpdeskIndex,proto3" json:"last_helpdesk_index,omitempty"`
 	// The XXH64 of each jwks that another has replaced.
 	ReplacedKeySets []uint64 `protobuf:"fixed64,3,rep,packed,name=replaced_key_sets,json=replacedKeySets,proto3" json:"replaced_key_sets,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest forward steps of cluster time, oldest first.
+	TimeSteps     []*TimeStep `protobuf:"bytes,4,rep,name=time_steps,json=timeSteps,proto3" json:"time_steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuthorityHistory) Reset() {
@@ -3960,6 +3971,76 @@ func (x *AuthorityHistory) GetReplacedKeySets() []uint64 {
 	return nil
 }
 
+func (x *AuthorityHistory) GetTimeSteps() []*TimeStep {
+	if x != nil {
+		return x.TimeSteps
+	}
+	return nil
+}
+
+// TimeStep is a forward step of cluster time. A controller records it before the step, and again after it.
+type TimeStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Equal in both records of a step.
+	Id     uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	SizeMs int64  `protobuf:"varint,2,opt,name=size_ms,json=sizeMs,proto3" json:"size_ms,omitempty"`
+	// Output only: the log index of its last record.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeStep) Reset() {
+	*x = TimeStep{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeStep) ProtoMessage() {}
+
+func (x *TimeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeStep.ProtoReflect.Descriptor instead.
+func (*TimeStep) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *TimeStep) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TimeStep) GetSizeMs() int64 {
+	if x != nil {
+		return x.SizeMs
+	}
+	return 0
+}
+
+func (x *TimeStep) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // RetainedBlock is the block of a person whose issuer has no OidcProvider.
 type RetainedBlock struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3973,7 +4054,7 @@ type RetainedBlock struct {
 
 func (x *RetainedBlock) Reset() {
 	*x = RetainedBlock{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[37]
+	mi := &file_holdfast_v1_config_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4066,7 @@ func (x *RetainedBlock) String() string {
 func (*RetainedBlock) ProtoMessage() {}
 
 func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[37]
+	mi := &file_holdfast_v1_config_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4079,7 @@ func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedBlock.ProtoReflect.Descriptor instead.
 func (*RetainedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{37}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RetainedBlock) GetIssuer() string {
@@ -4283,7 +4364,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06source\x18\a \x01(\tR\x06source\"F\n" +
 	"\tReference\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x96\x05\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xca\x05\n" +
 	"\vTransaction\x12'\n" +
 	"\x04puts\x18\x01 \x03(\v2\x13.holdfast.v1.ObjectR\x04puts\x120\n" +
 	"\adeletes\x18\x02 \x03(\v2\x16.holdfast.v1.ReferenceR\adeletes\x12-\n" +
@@ -4293,7 +4374,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"assertions\x12\x14\n" +
 	"\x05prune\x18\x05 \x01(\bR\x05prune\x12%\n" +
 	"\x0eexpected_index\x18\x06 \x01(\x04R\rexpectedIndex\x120\n" +
-	"\x14has_narrow_condition\x18\x0f \x01(\bR\x12hasNarrowCondition\x12\x17\n" +
+	"\x14has_narrow_condition\x18\x0f \x01(\bR\x12hasNarrowCondition\x122\n" +
+	"\ttime_step\x18\x10 \x01(\v2\x15.holdfast.v1.TimeStepR\btimeStep\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bactor_id\x18\b \x01(\rR\aactorId\x12\x1b\n" +
 	"\tactor_key\x18\t \x01(\fR\bactorKey\x123\n" +
@@ -4388,11 +4470,17 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x10IdentityDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xb3\x01\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xe9\x01\n" +
 	"\x10AuthorityHistory\x12C\n" +
 	"\x0fretained_blocks\x18\x01 \x03(\v2\x1a.holdfast.v1.RetainedBlockR\x0eretainedBlocks\x12.\n" +
 	"\x13last_helpdesk_index\x18\x02 \x01(\x04R\x11lastHelpdeskIndex\x12*\n" +
-	"\x11replaced_key_sets\x18\x03 \x03(\x06R\x0freplacedKeySets\"U\n" +
+	"\x11replaced_key_sets\x18\x03 \x03(\x06R\x0freplacedKeySets\x124\n" +
+	"\n" +
+	"time_steps\x18\x04 \x03(\v2\x15.holdfast.v1.TimeStepR\ttimeSteps\"I\n" +
+	"\bTimeStep\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
+	"\asize_ms\x18\x02 \x01(\x03R\x06sizeMs\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"U\n" +
 	"\rRetainedBlock\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -4444,7 +4532,7 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
 	(Role)(0),                 // 1: holdfast.v1.Role
@@ -4488,7 +4576,8 @@ var file_holdfast_v1_config_proto_goTypes = []any{
 	(*SnapshotHeader)(nil),    // 39: holdfast.v1.SnapshotHeader
 	(*IdentityDeletion)(nil),  // 40: holdfast.v1.IdentityDeletion
 	(*AuthorityHistory)(nil),  // 41: holdfast.v1.AuthorityHistory
-	(*RetainedBlock)(nil),     // 42: holdfast.v1.RetainedBlock
+	(*TimeStep)(nil),          // 42: holdfast.v1.TimeStep
+	(*RetainedBlock)(nil),     // 43: holdfast.v1.RetainedBlock
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
 	6,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
@@ -4534,35 +4623,37 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	27, // 40: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
 	29, // 41: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
 	26, // 42: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
-	8,  // 43: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
-	38, // 44: holdfast.v1.Transaction.origin:type_name -> holdfast.v1.WriteOrigin
-	8,  // 45: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
-	32, // 46: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
-	32, // 47: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
-	33, // 48: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
-	34, // 49: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
-	35, // 50: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
-	30, // 51: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
-	31, // 52: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
-	1,  // 53: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
-	10, // 54: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
-	19, // 55: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
-	9,  // 56: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
-	1,  // 57: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
-	10, // 58: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
-	27, // 59: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
-	37, // 60: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
-	0,  // 61: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
-	5,  // 62: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
-	5,  // 63: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	41, // 64: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
-	40, // 65: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
-	42, // 66: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	42, // 43: holdfast.v1.Transaction.time_step:type_name -> holdfast.v1.TimeStep
+	8,  // 44: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
+	38, // 45: holdfast.v1.Transaction.origin:type_name -> holdfast.v1.WriteOrigin
+	8,  // 46: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
+	32, // 47: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
+	32, // 48: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
+	33, // 49: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
+	34, // 50: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
+	35, // 51: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
+	30, // 52: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
+	31, // 53: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
+	1,  // 54: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
+	10, // 55: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
+	19, // 56: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
+	9,  // 57: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
+	1,  // 58: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
+	10, // 59: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
+	27, // 60: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
+	37, // 61: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
+	0,  // 62: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
+	5,  // 63: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
+	5,  // 64: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
+	41, // 65: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	40, // 66: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
+	43, // 67: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	42, // 68: holdfast.v1.AuthorityHistory.time_steps:type_name -> holdfast.v1.TimeStep
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -4603,7 +4694,7 @@ func file_holdfast_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

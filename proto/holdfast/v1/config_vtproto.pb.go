@@ -861,6 +861,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Prune = m.Prune
 	r.ExpectedIndex = m.ExpectedIndex
 	r.HasNarrowCondition = m.HasNarrowCondition
+	r.TimeStep = m.TimeStep.CloneVT()
 	r.TimeMs = m.TimeMs
 	r.ActorId = m.ActorId
 	r.ActorClaim = m.ActorClaim.CloneVT()
@@ -1293,6 +1294,13 @@ func (m *AuthorityHistory) CloneVT() *AuthorityHistory {
 		copy(tmpContainer, rhs)
 		r.ReplacedKeySets = tmpContainer
 	}
+	if rhs := m.TimeSteps; rhs != nil {
+		tmpContainer := make([]*TimeStep, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TimeSteps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1301,6 +1309,25 @@ func (m *AuthorityHistory) CloneVT() *AuthorityHistory {
 }
 
 func (m *AuthorityHistory) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TimeStep) CloneVT() *TimeStep {
+	if m == nil {
+		return (*TimeStep)(nil)
+	}
+	r := new(TimeStep)
+	r.Id = m.Id
+	r.SizeMs = m.SizeMs
+	r.Index = m.Index
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TimeStep) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2806,6 +2833,9 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 	if this.HasNarrowCondition != that.HasNarrowCondition {
 		return false
 	}
+	if !this.TimeStep.EqualVT(that.TimeStep) {
+		return false
+	}
 	if !this.Origin.EqualVT(that.Origin) {
 		return false
 	}
@@ -3441,11 +3471,53 @@ func (this *AuthorityHistory) EqualVT(that *AuthorityHistory) bool {
 			return false
 		}
 	}
+	if len(this.TimeSteps) != len(that.TimeSteps) {
+		return false
+	}
+	for i, vx := range this.TimeSteps {
+		vy := that.TimeSteps[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeStep{}
+			}
+			if q == nil {
+				q = &TimeStep{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *AuthorityHistory) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*AuthorityHistory)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TimeStep) EqualVT(that *TimeStep) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.SizeMs != that.SizeMs {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TimeStep) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TimeStep)
 	if !ok {
 		return false
 	}
@@ -5778,6 +5850,18 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.TimeStep != nil {
+		size, err := m.TimeStep.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.HasNarrowCondition {
 		i--
 		if m.HasNarrowCondition {
@@ -6881,6 +6965,18 @@ func (m *AuthorityHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TimeSteps) > 0 {
+		for iNdEx := len(m.TimeSteps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TimeSteps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.ReplacedKeySets) > 0 {
 		for iNdEx := len(m.ReplacedKeySets) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -6906,6 +7002,55 @@ func (m *AuthorityHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TimeStep) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TimeStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TimeStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.SizeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Id != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -8057,6 +8202,10 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.HasNarrowCondition {
 		n += 2
 	}
+	if m.TimeStep != nil {
+		l = m.TimeStep.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Origin != nil {
 		l = m.Origin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8489,6 +8638,31 @@ func (m *AuthorityHistory) SizeVT() (n int) {
 	}
 	if len(m.ReplacedKeySets) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ReplacedKeySets)*8)) + len(m.ReplacedKeySets)*8
+	}
+	if len(m.TimeSteps) > 0 {
+		for _, e := range m.TimeSteps {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TimeStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Id != 0 {
+		n += 9
+	}
+	if m.SizeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeMs))
+	}
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15217,6 +15391,42 @@ func (m *Transaction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasNarrowCondition = bool(v != 0)
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TimeStep == nil {
+				m.TimeStep = &TimeStep{}
+			}
+			if err := m.TimeStep.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
@@ -17852,6 +18062,147 @@ func (m *AuthorityHistory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedKeySets", wireType)
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeSteps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeSteps = append(m.TimeSteps, &TimeStep{})
+			if err := m.TimeSteps[len(m.TimeSteps)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TimeStep) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *TimeStep) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TimeStep: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TimeStep: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeMs", wireType)
+			}
+			m.SizeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,16 @@
+# A step of cluster time dropped a confirmed block
+
+**Found by** a model that read the journal. It was listed as a limit.
+
+**How it showed.** In the test below: the majority steps cluster time forward by an hour, and replaces an identity. A minute later a controller without quorum confirms a block of that name. The block is dropped when the partition heals.
+
+**Cause.** A deletion voids the block of a name if its time is later, and the two times were from either side of the step.
+
+**Fix.** `cluster step-time` records its size in the store (revision 4). A block is compared at its time plus the steps after the index that it has signed, so this also holds for a copy at a router.
+The step is no command of the store, so it is recorded before and after. A deletion from before the step can therefore fail to void a block, by up to the step's size, which errs toward denial.
+
+**Rejected.** Dating the block again from the boot clock fails after a reboot and for copies. Dating it by the wall clock lets one wrong clock block a name for years.
+
+**Still open.** Steps before revision 4, and the block of a controller that has been removed since, whose proof has only a time.
+
+**Test.** `TestStepOfClusterTimeLetsNoEarlierDeletionVoidABlock`.
