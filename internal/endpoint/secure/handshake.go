@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/hpke"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -129,6 +130,9 @@ func (s *ClientSession) OpenReply(w *Workspace, number uint32, envelope *Envelop
 		}
 		candidate.deriveForward(recipient)
 		promise = promise[publicKeySize:]
+	} else if len(promise) >= saltSize {
+		candidate.saltForward(promise[:saltSize])
+		promise = promise[saltSize:]
 	}
 	if key := candidate.DeriveKey(number); !key.Open(w, FromHost, envelope) {
 		return nil, false
@@ -158,7 +162,7 @@ type Hello struct {
 	Token string
 	// TokenExpiryMs is set by VerifyCaller.
 	TokenExpiryMs int64
-	// IsRenewal says that a RenewalSecret has opened the message, and RequestsRenewal that the device asks for its first.
+	// IsRenewal says that a RenewalSecret has opened the message, and RequestsRenewal that the device asks for its first, or in a renewal for a salt.
 	IsRenewal, RequestsRenewal bool
 
 	grant []byte
@@ -207,13 +211,19 @@ func (k ListenerKey) OpenHello(session SessionID, message []byte) (*Hello, error
 	return hello, nil
 }
 
-// Reply is the second handshake message: an encapsulated key, except in a renewal, and then what PromiseRenewal adds.
+// Reply is the second handshake message: an encapsulated key, or in a renewal the salt if that was requested, and then what PromiseRenewal adds.
 type Reply []byte
 
 // Complete derives the forward secret, and returns the reply.
 func (h *Hello) Complete() (*Reply, error) {
 	if h.IsRenewal {
-		return new(Reply), nil
+		var salt Reply
+		if h.RequestsRenewal {
+			salt = make(Reply, saltSize, saltSize+expirySize)
+			rand.Read(salt)
+			h.Keys.saltForward(salt)
+		}
+		return &salt, nil
 	}
 	replyKey, err := handshakeKEM.NewPublicKey(h.replyKey)
 	if err != nil {

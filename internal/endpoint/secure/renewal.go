@@ -22,6 +22,7 @@ const (
 )
 
 // renewalRequest precedes the grant in a hello, and asks the listener to keep a RenewalSecret.
+// In a renewal it asks for a salt in the reply, which a listener of 817368fd omits.
 // It encodes field 115 of wirev1.Signed, which a listener of v0.4.1 skips.
 const renewalRequest = "\x98\x07\x01"
 
@@ -47,6 +48,12 @@ func (r *RenewalSecret) deriveSession(header []byte) (SessionKeys, cipher.AEAD) 
 	return SessionKeys{ID: computeSessionID(header), early: secret(derived), forward: secret(derived[secretSize:])}, newCipher(derived[2*secretSize:])
 }
 
+// saltForward makes a renewal's keys depend on the listener's randomness. A listener that is restored
+// from a snapshot of its memory may accept a renewal again, and must not reuse its keys and nonces.
+func (s *SessionKeys) saltForward(salt []byte) {
+	s.forward = secret(mustSucceed(hkdf.Extract(sha256.New, s.forward[:], salt)))
+}
+
 // deriveSuccessor returns the RenewalSecret that follows r after the session of keys.
 func (r RenewalSecret) deriveSuccessor(keys *SessionKeys) RenewalSecret {
 	r.secret = secret(keys.forward.expand(labelRenewal, 0, secretSize))
@@ -62,7 +69,7 @@ func (r *RenewalSecret) Renew(sessionToken string, grant []byte) (*ClientSession
 	binary.BigEndian.AppendUint64(append(header[:0], renewalPrefix), uint64(r.Handshake))
 	rand.Read(header[renewalHeaderSize-saltSize:])
 	keys, aead := r.deriveSession(header[:])
-	hello := aead.Seal(header[:], make([]byte, nonceSize), appendPermission(nil, sessionToken, grant), nil)
+	hello := aead.Seal(header[:], make([]byte, nonceSize), appendPermission(nil, sessionToken, append([]byte(renewalRequest), grant...)), nil)
 	return &ClientSession{SessionKeys: keys, pending: &pendingHandshake{hello: hello, origin: RenewalSecret{Handshake: r.Handshake, deviceKey: r.deviceKey}}}, nil
 }
 

@@ -71,6 +71,30 @@ func TestRenewalSecretOpensNoEarlierSession(t *testing.T) {
 	}
 }
 
+func TestRestoredListenerAnswersRenewalWithOtherKeys(t *testing.T) {
+	pair := newSessionPair(t)
+	pair.completeSession(pair.startHandshake())
+	client, restored := pair.startRenewal(), *pair
+	if first, second := pair.answerHello(client.ID, client.Hello()), restored.answerHello(client.ID, client.Hello()); bytes.Equal(first.Body, second.Body) || pair.listenerSecret == restored.listenerSecret {
+		t.Error("both answers to one renewal have the same keys")
+	}
+}
+
+// Clearing the request gives the reply of a listener of 817368fd, and the reply to a device of that release.
+func TestRenewalSaltIsOptional(t *testing.T) {
+	pair := newSessionPair(t)
+	pair.completeSession(pair.startHandshake())
+	client := pair.startRenewal()
+	hello := mustSucceed(pair.listenerSecret.OpenHello(client.ID, client.Hello()))
+	hello.RequestsRenewal = false
+	reply, next := mustSucceed(hello.Complete()), hello.DeriveRenewalSecret(testTime)
+	reply.PromiseRenewal(&next)
+	promised, _ := client.OpenReply(&Workspace{}, 1, sealSegment(hello.Keys.DeriveKey(1), FromHost, Envelope{Form: FormReply, Handshake: *reply, Counter: 1}))
+	if len(*reply) != expirySize || promised == nil || *promised != next {
+		t.Errorf("reply_size=%d is_promised=%t, expected only the expiry, and the listener's secret", len(*reply), promised != nil)
+	}
+}
+
 func TestAlteredRenewalIsInvalid(t *testing.T) {
 	pair := newSessionPair(t)
 	pair.completeSession(pair.startHandshake())
