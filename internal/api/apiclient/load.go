@@ -11,17 +11,48 @@ import (
 
 // GetLoad adds up the counts of all reachable controllers, each of which owns and logs a part of the circuits.
 func (c *Client) GetLoad(ctx context.Context, request *apiv1.GetLoadRequest) (*apiv1.GetLoadResponse, error) {
-	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.GetLoadResponse, error) {
-		return e.console.GetLoad(ctx, request)
-	})
+	gatherLoads := func(itemizedIngressIDs []uint32) ([]*apiv1.GetLoadResponse, error) {
+		return gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.GetLoadResponse, error) {
+			return e.console.GetLoad(ctx, &apiv1.GetLoadRequest{SinceMs: request.SinceMs, ItemizedIngressIds: itemizedIngressIDs})
+		})
+	}
+	responses, err := gatherLoads(nil)
+	if shared := listSharedIngresses(responses); len(shared) > 0 {
+		responses, err = gatherLoads(shared)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return mergeLoads(responses), nil
 }
 
+// listSharedIngresses returns the ingresses that have had several owners, each of which may have counted the same circuit.
+func listSharedIngresses(responses []*apiv1.GetLoadResponse) (shared []uint32) {
+	ownerCounts := map[uint32]int{}
+	for _, response := range responses {
+		for _, id := range response.IngressIds {
+			if ownerCounts[id]++; ownerCounts[id] == 2 {
+				shared = append(shared, id)
+			}
+		}
+	}
+	return shared
+}
+
+// countDuplicates returns the number of hashes that seen has, and adds the others.
+func countDuplicates(seen map[uint64]bool, hashes []uint64) (duplicateCount uint32) {
+	for _, hash := range hashes {
+		if seen[hash] {
+			duplicateCount++
+		}
+		seen[hash] = true
+	}
+	return duplicateCount
+}
+
 func mergeLoads(responses []*apiv1.GetLoadResponse) *apiv1.GetLoadResponse {
 	merged, links, services := &apiv1.GetLoadResponse{}, map[string]*apiv1.LinkLoad{}, map[string]*apiv1.ServiceLoad{}
+	connected, aborted := map[uint64]bool{}, map[uint64]bool{}
 	for _, response := range responses {
 		for _, load := range response.Links {
 			name := load.Link.GetName()
@@ -36,8 +67,8 @@ func mergeLoads(responses []*apiv1.GetLoadResponse) *apiv1.GetLoadResponse {
 		for _, load := range response.Services {
 			total := cmp.Or(services[load.Name], &apiv1.ServiceLoad{Name: load.Name})
 			total.CircuitCount += load.CircuitCount
-			total.ConnectCount += load.ConnectCount
-			total.AbortedCount += load.AbortedCount
+			total.ConnectCount += load.ConnectCount - countDuplicates(connected, load.ConnectHashes)
+			total.AbortedCount += load.AbortedCount - countDuplicates(aborted, load.AbortedHashes)
 			services[load.Name] = total
 		}
 		merged.Gaps = mergeNames(merged.Gaps, response.Gaps)

@@ -23,3 +23,14 @@ func TestMergeLoadsAddsCountsAndPrefersAWorkingLink(t *testing.T) {
 		t.Errorf("merged = %v, expected %v", actual, expected)
 	}
 }
+
+func TestCircuitThatTwoOwnersLoggedCountsOnce(t *testing.T) {
+	responses := []*apiv1.GetLoadResponse{
+		{IngressIds: []uint32{1, 2}, Services: []*apiv1.ServiceLoad{{Name: "wms", ConnectCount: 5, ConnectHashes: []uint64{7, 8}, AbortedCount: 1, AbortedHashes: []uint64{8}}}},
+		{IngressIds: []uint32{2, 3}, Services: []*apiv1.ServiceLoad{{Name: "wms", ConnectCount: 2, ConnectHashes: []uint64{8, 9}, AbortedCount: 1, AbortedHashes: []uint64{8}}}},
+	}
+	shared, actual := listSharedIngresses(responses), mergeLoads(responses).Services[0]
+	if expected := (&apiv1.ServiceLoad{Name: "wms", ConnectCount: 6, AbortedCount: 1}); len(shared) != 1 || shared[0] != 2 || !proto.Equal(actual, expected) {
+		t.Errorf("shared = %v and load = %v, expected ingress 2 and %v", shared, actual, expected)
+	}
+}

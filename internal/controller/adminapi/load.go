@@ -24,7 +24,7 @@ func (s *Server) GetLoad(ctx context.Context, request *apiv1.GetLoadRequest) (*a
 	}
 	filter := &apiv1.AuditFilter{Types: []string{audit.TypeCircuit}, FromMs: s.Audit.ReadTimeMs() - request.SinceMs}
 	usage := s.Gateway.CountUsage(view.MayBeRunning)
-	counter := console.NewServiceCounter(view, usage, filter.FromMs)
+	counter := console.NewServiceCounter(view, usage, filter.FromMs, request.ItemizedIngressIds...)
 	searched, err := s.searchEvents(ctx, filter, counter.AddEvents)
 	if err != nil {
 		return nil, err
@@ -32,8 +32,12 @@ func (s *Server) GetLoad(ctx context.Context, request *apiv1.GetLoadRequest) (*a
 	if counter.HasDroppedEvents {
 		searched.Gaps = append(searched.Gaps, droppedEventsGap)
 	}
+	services := counter.ListLoads()
+	if !counter.IsFullyItemized() {
+		searched.Gaps = append(searched.Gaps, "too many circuits to compare between controllers, so those of a few seconds around each change of owner may count twice; choose a shorter period")
+	}
 	return &apiv1.GetLoadResponse{
-		Links: console.ListLinkLoads(view, usage), Services: counter.ListLoads(),
+		Links: console.ListLinkLoads(view, usage), Services: services, IngressIds: counter.ListIngressIDs(),
 		Controllers: searched.Controllers, UnreachedControllers: searched.UnreachedControllers, Gaps: searched.Gaps,
 	}, nil
 }

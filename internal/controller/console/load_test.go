@@ -55,6 +55,7 @@ func TestLinkLoadsCountEveryHop(t *testing.T) {
 func TestServiceCounterCountsEachConnectOnce(t *testing.T) {
 	const fromMs = 10_000
 	open := &apiv1.AuditEvent{Service: "wms", Circuit: "a", Phase: "open", TimeMs: fromMs}
+	lost := &apiv1.AuditEvent{Service: "wms", Circuit: "a", Phase: "lost", TimeMs: fromMs + 1}
 	newEnd := func(ageMs int64, durationMs uint64, reason string) *apiv1.AuditEvent {
 		return &apiv1.AuditEvent{Service: "wms", Circuit: "a", Phase: "end", TimeMs: fromMs + ageMs, DurationMs: &durationMs, Reason: reason}
 	}
@@ -69,6 +70,9 @@ func TestServiceCounterCountsEachConnectOnce(t *testing.T) {
 		{"a short circuit with only an end", []*apiv1.AuditEvent{newEnd(5, 5, "RESET")}, 1, 0},
 		{"a short circuit from before the period", []*apiv1.AuditEvent{newEnd(5, 6, "CLOSED")}, 0, 0},
 		{"an open at another controller", []*apiv1.AuditEvent{newEnd(9000, 5000, "CIRCUIT_LOST")}, 0, 1},
+		{"a repeat after the end", []*apiv1.AuditEvent{open, newEnd(5, 5, "CIRCUIT_LOST"), open, newEnd(5, 5, "CIRCUIT_LOST")}, 1, 1},
+		{"a circuit of a lost ingress", []*apiv1.AuditEvent{open, lost, lost}, 1, 1},
+		{"a lost circuit that was closed", []*apiv1.AuditEvent{open, lost, newEnd(9000, 9000, "CLOSED")}, 1, 0},
 	} {
 		counter := NewServiceCounter(view, circuit.Usage{ByService: map[ids.Service]uint32{1: 3}}, fromMs)
 		err := counter.AddEvents(testCase.events)

@@ -2199,9 +2199,11 @@ func (x *ListEventsResponse) GetLaterEvents() []*AuditEvent {
 type GetLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The period before now whose connects are counted. From 1 ms to 1 hour.
-	SinceMs       int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SinceMs int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// The ingresses whose counted circuits the response lists. After a change of owner, two controllers log some of the same.
+	ItemizedIngressIds []uint32 `protobuf:"varint,2,rep,packed,name=itemized_ingress_ids,json=itemizedIngressIds,proto3" json:"itemized_ingress_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetLoadRequest) Reset() {
@@ -2241,6 +2243,13 @@ func (x *GetLoadRequest) GetSinceMs() int64 {
 	return 0
 }
 
+func (x *GetLoadRequest) GetItemizedIngressIds() []uint32 {
+	if x != nil {
+		return x.ItemizedIngressIds
+	}
+	return nil
+}
+
 // GetLoadResponse counts the circuits that one controller owns or has logged. The Go client adds up all that it reaches.
 type GetLoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2252,8 +2261,10 @@ type GetLoadResponse struct {
 	Controllers          []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	UnreachedControllers []string `protobuf:"bytes,4,rep,name=unreached_controllers,json=unreachedControllers,proto3" json:"unreached_controllers,omitempty"`
 	Gaps                 []string `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The ingresses of the counted circuits, in ascending order.
+	IngressIds    []uint32 `protobuf:"varint,6,rep,packed,name=ingress_ids,json=ingressIds,proto3" json:"ingress_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetLoadResponse) Reset() {
@@ -2317,6 +2328,13 @@ func (x *GetLoadResponse) GetUnreachedControllers() []string {
 func (x *GetLoadResponse) GetGaps() []string {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *GetLoadResponse) GetIngressIds() []uint32 {
+	if x != nil {
+		return x.IngressIds
 	}
 	return nil
 }
@@ -2389,8 +2407,11 @@ type ServiceLoad struct {
 	CircuitCount uint32                 `protobuf:"varint,2,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
 	// Circuits that opened in the period.
 	ConnectCount uint32 `protobuf:"varint,3,opt,name=connect_count,json=connectCount,proto3" json:"connect_count,omitempty"`
-	// Circuits that ended in the period with another reason than CLOSED or RESET.
-	AbortedCount  uint32 `protobuf:"varint,4,opt,name=aborted_count,json=abortedCount,proto3" json:"aborted_count,omitempty"`
+	// Circuits that ended in the period with another reason than CLOSED or RESET, or were lost with their ingress.
+	AbortedCount uint32 `protobuf:"varint,4,opt,name=aborted_count,json=abortedCount,proto3" json:"aborted_count,omitempty"`
+	// The XXH64 of the ID of each circuit in those two counts, if its ingress is in itemized_ingress_ids.
+	ConnectHashes []uint64 `protobuf:"fixed64,5,rep,packed,name=connect_hashes,json=connectHashes,proto3" json:"connect_hashes,omitempty"`
+	AbortedHashes []uint64 `protobuf:"fixed64,6,rep,packed,name=aborted_hashes,json=abortedHashes,proto3" json:"aborted_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2451,6 +2472,20 @@ func (x *ServiceLoad) GetAbortedCount() uint32 {
 		return x.AbortedCount
 	}
 	return 0
+}
+
+func (x *ServiceLoad) GetConnectHashes() []uint64 {
+	if x != nil {
+		return x.ConnectHashes
+	}
+	return nil
+}
+
+func (x *ServiceLoad) GetAbortedHashes() []uint64 {
+	if x != nil {
+		return x.AbortedHashes
+	}
+	return nil
 }
 
 type ListCallersRequest struct {
@@ -3077,24 +3112,29 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x15unreached_controllers\x18\x03 \x03(\tR\x14unreachedControllers\x12\x1c\n" +
 	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x12\x12\n" +
 	"\x04gaps\x18\x05 \x03(\tR\x04gaps\x12:\n" +
-	"\flater_events\x18\x06 \x03(\v2\x17.holdfast.v1.AuditEventR\vlaterEvents\"+\n" +
+	"\flater_events\x18\x06 \x03(\v2\x17.holdfast.v1.AuditEventR\vlaterEvents\"]\n" +
 	"\x0eGetLoadRequest\x12\x19\n" +
-	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\"\xdf\x01\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x120\n" +
+	"\x14itemized_ingress_ids\x18\x02 \x03(\rR\x12itemizedIngressIds\"\x80\x02\n" +
 	"\x0fGetLoadResponse\x12+\n" +
 	"\x05links\x18\x01 \x03(\v2\x15.holdfast.v1.LinkLoadR\x05links\x124\n" +
 	"\bservices\x18\x02 \x03(\v2\x18.holdfast.v1.ServiceLoadR\bservices\x12 \n" +
 	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x123\n" +
 	"\x15unreached_controllers\x18\x04 \x03(\tR\x14unreachedControllers\x12\x12\n" +
-	"\x04gaps\x18\x05 \x03(\tR\x04gaps\"y\n" +
+	"\x04gaps\x18\x05 \x03(\tR\x04gaps\x12\x1f\n" +
+	"\vingress_ids\x18\x06 \x03(\rR\n" +
+	"ingressIds\"y\n" +
 	"\bLinkLoad\x12+\n" +
 	"\x04link\x18\x01 \x01(\v2\x17.holdfast.v1.LinkStatusR\x04link\x12#\n" +
 	"\rcircuit_count\x18\x02 \x01(\rR\fcircuitCount\x12\x1b\n" +
-	"\tis_direct\x18\x03 \x01(\bR\bisDirect\"\x90\x01\n" +
+	"\tis_direct\x18\x03 \x01(\bR\bisDirect\"\xde\x01\n" +
 	"\vServiceLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rcircuit_count\x18\x02 \x01(\rR\fcircuitCount\x12#\n" +
 	"\rconnect_count\x18\x03 \x01(\rR\fconnectCount\x12#\n" +
-	"\raborted_count\x18\x04 \x01(\rR\fabortedCount\"r\n" +
+	"\raborted_count\x18\x04 \x01(\rR\fabortedCount\x12%\n" +
+	"\x0econnect_hashes\x18\x05 \x03(\x06R\rconnectHashes\x12%\n" +
+	"\x0eaborted_hashes\x18\x06 \x03(\x06R\rabortedHashes\"r\n" +
 	"\x12ListCallersRequest\x120\n" +
 	"\x06filter\x18\x01 \x01(\v2\x18.holdfast.v1.AuditFilterR\x06filter\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
