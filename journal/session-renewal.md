@@ -68,5 +68,5 @@ Three differences from a handshake remain:
 
 - **`cluster step-time` past a secret's expiry.** A host that has learned the new time drops the secret, while a device with the old time still renews. That dial gets a notice, and with exclusive early data `OUTCOME_UNKNOWN`.
   A handshake gets a refusal and is repeated after a login, but only if the host has dropped no session with a later token, which after such a step is rare at a busy host. So the listener's retention stays in cluster time.
-- **A host that is restored from a snapshot of its memory** can accept a recorded renewal again, and then reuses that stream's key and nonces, where a handshake would get a new forward secret. The sessions in the snapshot already had that weakness.
+- **A host that is restored from a snapshot of its memory** can accept a recorded renewal again, and then reuses that stream's key and nonces, where a handshake would get a new forward secret. The sessions in the snapshot already had that weakness. [A salt in the reply](bugs/restored-host-reuses-renewal-keys.md) has since closed this.
 - **A copy that a router has altered** gets a notice, where an altered hello is dropped and the other copy is used. That router could forge the notice anyway.

@@ -28,8 +28,7 @@ func (a *application) readToken(flags *enrollmentFlags) (string, error) {
 	if path == "" {
 		return flags.token, nil
 	}
-	content, err := a.readInput(path)
-	return string(content), err
+	return a.readText(path)
 }
 
 // findKeptCredentials returns the credentials at path if --keep-existing keeps them, or else nil. name may be empty.

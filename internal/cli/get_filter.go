@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"context"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/mod/semver"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -80,21 +78,11 @@ func (f *nodeFilter) selectRouters(routers []*apiv1.RouterStatus) []*apiv1.Route
 	})
 }
 
-func (f *nodeFilter) selectDevices(ctx context.Context, api *apiclient.Client, name string, listed *apiv1.ListDevicesResponse) ([]*apiv1.DeviceStatus, error) {
-	devices := slices.DeleteFunc(listed.Devices, func(device *apiv1.DeviceStatus) bool {
+// selectDevices leaves the attributes to Client.ListDevices, which reads them from the snapshot that it lists.
+func (f *nodeFilter) selectDevices(devices []*apiv1.DeviceStatus) []*apiv1.DeviceStatus {
+	return slices.DeleteFunc(devices, func(device *apiv1.DeviceStatus) bool {
 		return !f.matchesPresence(device.Version, getDeviceState(device))
 	})
-	if len(f.attributes) == 0 {
-		return devices, nil
-	}
-	identities, err := api.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: name, MinIndex: listed.Index})
-	hasAttributes := map[string]bool{}
-	for _, object := range identities.GetObjects() {
-		if identity := object.GetIdentity(); policy.ContainsAll(identity.Attributes, f.attributes) {
-			hasAttributes[identity.Name] = true
-		}
-	}
-	return slices.DeleteFunc(devices, func(device *apiv1.DeviceStatus) bool { return !hasAttributes[device.Name] }), err
 }
 
 func getDeviceState(device *apiv1.DeviceStatus) string {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/config/manifest"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/system/textfile"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -64,8 +65,21 @@ func (a *application) readIDToken(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
+	text, err := a.readText(path)
+	return strings.TrimSpace(text), err
+}
+
+// readText is readInput for text, which may have a byte order mark, as a Windows shell writes.
+func (a *application) readText(path string) (string, error) {
 	content, err := a.readInput(path)
-	return strings.TrimSpace(string(content)), err
+	if err != nil {
+		return "", err
+	}
+	file, err := textfile.Decode(describeInput(path), content)
+	if err != nil {
+		return "", asUsageError(err)
+	}
+	return string(file.Text), nil
 }
 
 func addManifestFlag(command *cobra.Command, paths *[]string) {

@@ -55,3 +55,12 @@ func TestFlagsWithoutEffect(t *testing.T) {
 	requireResult(t, "cluster init --out cluster --member c1,east,10.0.0.0/24:7443", 2, memberSyntax)
 	requireResult(t, "router init --token x --out router --address 10.0.0.256:7444", 2, "HOST:PORT")
 }
+
+func TestTokenMayHaveByteOrderMark(t *testing.T) {
+	for _, content := range []string{"\ufeffhf1", "\xff\xfeh\x00f\x001\x00"} {
+		a := &application{stdin: strings.NewReader(content)}
+		if token, err := a.readToken(&enrollmentFlags{token: "-"}); token != "hf1" || err != nil {
+			t.Errorf("content=%q: token=%q error=%v, expected hf1", content, token, err)
+		}
+	}
+}

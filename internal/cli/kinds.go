@@ -156,18 +156,19 @@ func (d deviceItem) MarshalJSON() ([]byte, error) {
 }
 
 func listDevices(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
-	response, err := api.ListDevices(ctx, &apiv1.ListDevicesRequest{Name: request.Name, Router: request.router, Linearizable: request.Linearizable, Limit: request.Limit})
+	response, err := api.ListDevices(ctx, &apiv1.ListDevicesRequest{Name: request.Name, Router: request.router, Linearizable: request.Linearizable, Limit: request.Limit},
+		request.filter.attributes...)
 	if err != nil {
 		return listing{}, err
 	}
-	devices, err := request.filter.selectDevices(ctx, api, request.Name, response)
+	devices := request.filter.selectDevices(response.Devices)
 	result := newListing(response.GetIndex(), devices, func(device *apiv1.DeviceStatus) []any {
 		return []any{device.Name, device.Online, device.Routers, device.SourceAddress, device.Version, cmp.Or(formatTime(device.LastSeenMs), "never")}
 	})
 	for index, device := range devices {
 		result.Items[index] = deviceItem{device.Name, device.Online, device.Routers, device.SourceAddress, device.Version, formatTime(device.LastSeenMs)}
 	}
-	return result.withTruncated(response.GetTruncated()), err
+	return result.withTruncated(response.GetTruncated()), nil
 }
 
 func listTerminators(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {

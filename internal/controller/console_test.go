@@ -19,6 +19,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
 
 func TestConsoleAdmitsOnlyAdmins(t *testing.T) {
@@ -67,6 +68,8 @@ func TestConsoleAdmitsOnlyAdmins(t *testing.T) {
 	requireCode(t, "load", discard(device.GetLoad(t.Context(), &apiv1.GetLoadRequest{SinceMs: 1})), apierror.PermissionDenied)
 	requireCode(t, "load of a day", discard(c.Admin.GetLoad(t.Context(), &apiv1.GetLoadRequest{SinceMs: 86_400_000})), apierror.InvalidArgument)
 	requireCode(t, "search", discard(device.Search(t.Context(), &apiv1.SearchRequest{Query: "a"})), apierror.PermissionDenied)
+	largeSearch := &apiv1.SearchRequest{Presence: &apiv1.SearchPresence{IdentityIds: make([]uint32, 300_000)}}
+	must(apiv1connect.NewConsoleServiceClient(admin, c.formatURL("")).Search(t.Context(), largeSearch))
 }
 
 func TestConsoleFollowsLeaseTableWithoutQuorum(t *testing.T) {

@@ -82,7 +82,8 @@ func (e *endpoint) requestCircuits(ctx context.Context, request *apiv1.ListRunti
 // The result's MissingOwners are those that refused, and silentOwners the members that may own what no answer lists.
 func (c *Client) gatherCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (merged *apiv1.ListCircuitsResponse, silentOwners []string, _ error) {
 	var mutex sync.Mutex
-	refusals := map[string]*apierror.Error{}
+	// names is for v0.4.1, whose response lacks its name.
+	refusals, names := map[string]*apierror.Error{}, map[*apiv1.ListCircuitsResponse]string{}
 	gatherFromIndex := func(minIndex uint64) ([]*apiv1.ListCircuitsResponse, error) {
 		return gatherIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListCircuitsResponse, error) {
 			response, err := e.requestCircuits(ctx, request, minIndex)
@@ -90,6 +91,7 @@ func (c *Client) gatherCircuits(ctx context.Context, request *apiv1.ListRuntimeR
 			defer mutex.Unlock()
 			// A controller that is not ready owns nothing.
 			if refusal := decodeAnswer(err); err == nil {
+				names[response] = e.getName()
 				delete(refusals, e.getName())
 			} else if refusal != nil && refusal.Code != apierror.NotReady {
 				refusals[e.getName()] = refusal
@@ -109,7 +111,7 @@ func (c *Client) gatherCircuits(ctx context.Context, request *apiv1.ListRuntimeR
 	defer mutex.Unlock()
 	merged, unanswered := mergeCircuits(responses), responses[0].Members
 	for _, response := range responses {
-		unanswered = subtractNames(unanswered, []string{response.Controller})
+		unanswered = subtractNames(unanswered, []string{cmp.Or(response.Controller, names[response])})
 	}
 	if !c.isPinned && c.Credentials() != nil {
 		merged.UnansweredControllers = unanswered

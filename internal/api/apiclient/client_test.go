@@ -127,7 +127,7 @@ func (f *fakeController) List(_ context.Context, request *apiv1.ListRequest) (*a
 	}
 	response := &apiv1.ListResponse{Index: index}
 	for _, device := range f.devices[index] {
-		response.Objects = append(response.Objects, &apiv1.Object{Body: &apiv1.Object_Identity{Identity: &apiv1.Identity{Name: device.Name}}})
+		response.Objects = append(response.Objects, &apiv1.Object{Body: &apiv1.Object_Identity{Identity: &apiv1.Identity{Name: device.Name, Attributes: []string{"fleet"}}}})
 	}
 	if limit := int(request.Limit); limit > 0 && len(response.Objects) > limit {
 		response.Objects, response.Truncated = response.Objects[:limit], true

@@ -81,6 +81,22 @@ func TestDevicePagesShowOneSnapshot(t *testing.T) {
 	requireDevices(t, openClient(t, identityFile), "", 2, "a", "c online", "d", "z")
 }
 
+func TestDeviceAttributesAreThoseOfTheListedIndex(t *testing.T) {
+	fakes, identityFile := startFakes(t, 1)
+	fakes[0].devices = map[uint64][]*apiv1.DeviceStatus{1: {{Name: "before"}}, 2: {{Name: "after"}}}
+	fakes[0].setAnswer(func() (uint64, error) {
+		fakes[0].setResult(2, nil)
+		return 1, nil
+	})
+	c := openClient(t, identityFile)
+	if listed := must(c.ListDevices(t.Context(), &apiv1.ListDevicesRequest{}, "fleet")); listed.Index != 2 || len(listed.Devices) != 1 || listed.Devices[0].Name != "after" {
+		t.Errorf("list = %v, expected the device of index=2", listed)
+	}
+	if listed := must(c.ListDevices(t.Context(), &apiv1.ListDevicesRequest{}, "other")); len(listed.Devices) > 0 {
+		t.Errorf("list = %v for an unused attribute, expected no device", listed)
+	}
+}
+
 func TestStaleAnswerCountsOnlyWithTheNewestConfiguration(t *testing.T) {
 	for cause, expectedIndex := range map[string]uint64{"unknown_identity": 2, "no_policy": 2, "host_down": 2, "offline": 1} {
 		t.Run(cause, func(t *testing.T) {

@@ -103,10 +103,54 @@ func (c *Client) DescribeRouter(ctx context.Context, request *apiv1.DescribeRout
 	return description, err
 }
 
-// Search finds identities, services and routers by name or attribute.
+// Search finds identities, services and routers by name or attribute. An object is online if any reachable controller hears it.
 func (c *Client) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
+	newAttempt := func(sent *apiv1.SearchRequest) attemptFunc[apiv1.SearchResponse] {
+		return func(ctx context.Context, e *endpoint) (*apiv1.SearchResponse, error) {
+			return e.console.Search(ctx, sent)
+		}
+	}
 	request = &apiv1.SearchRequest{Query: request.Query, Flag: request.Flag, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.SearchResponse, error) {
-		return e.console.Search(ctx, request)
+	responses, err := gatherIndexed(ctx, c, readPolicy, newAttempt(request))
+	if err != nil {
+		return nil, err
+	}
+	best, isComplete := selectSearchResponse(responses)
+	// After a failure in here, best holds.
+	if !isComplete {
+		others, _ := gatherIndexed(ctx, c, readPolicy, newAttempt(&apiv1.SearchRequest{RequestsPresence: true, MinIndex: request.MinIndex}))
+		completed := &apiv1.SearchRequest{Query: request.Query, Flag: request.Flag, Offsets: request.Offsets, MinIndex: best.Index, Presence: mergePresence(others)}
+		if response, err := callIndexed(ctx, c, readPolicy, newAttempt(completed)); err == nil {
+			best = response
+		}
+	}
+	c.ObserveIndex(best.Index)
+	best.HeardRouterIds = nil
+	return best, nil
+}
+
+// selectSearchResponse returns the newest response with the most routers, and whether it has every router that another has.
+func selectSearchResponse(responses []*apiv1.SearchResponse) (best *apiv1.SearchResponse, isComplete bool) {
+	best = slices.MaxFunc(responses, func(a, b *apiv1.SearchResponse) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), len(a.HeardRouterIds)-len(b.HeardRouterIds))
 	})
+	isHeard := map[uint32]bool{}
+	for _, response := range responses {
+		for _, id := range response.HeardRouterIds {
+			isHeard[id] = true
+		}
+	}
+	return best, len(isHeard) == len(best.HeardRouterIds)
+}
+
+func mergePresence(responses []*apiv1.SearchResponse) *apiv1.SearchPresence {
+	merged := &apiv1.SearchPresence{}
+	// A later state of a router replaces an earlier one, and the newest response is first.
+	for _, response := range slices.Backward(responses) {
+		proto.Merge(merged, response.Presence)
+	}
+	slices.Sort(merged.IdentityIds)
+	slices.Sort(merged.ServiceIds)
+	merged.IdentityIds, merged.ServiceIds = slices.Compact(merged.IdentityIds), slices.Compact(merged.ServiceIds)
+	return merged
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -30,20 +31,20 @@ func (t presenceTable) addDevice(device *apiv1.DeviceStatus) {
 }
 
 // ListDevices returns up to request.Limit identities of one snapshot, or all if that is 0. Each has
-// the newest presence that a reachable controller knows.
-func (c *Client) ListDevices(ctx context.Context, request *apiv1.ListDevicesRequest) (*apiv1.ListDevicesResponse, error) {
+// the newest presence that a reachable controller knows. It omits those that lack one of sortedAttributes, which requires request.Limit 0.
+func (c *Client) ListDevices(ctx context.Context, request *apiv1.ListDevicesRequest, sortedAttributes ...string) (*apiv1.ListDevicesResponse, error) {
 	pages, err := c.readDevicePages(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if pages.hasMixedIndexes {
+	if pages.hasMixedIndexes || len(sortedAttributes) > 0 {
 		listed, err := c.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: request.Name, After: request.After, MinIndex: pages.index})
 		if err != nil {
 			return nil, err
 		}
 		pages.index, pages.keys = listed.Index, nil
 		for _, object := range listed.Objects {
-			if identity := object.GetIdentity(); isWithinPage(identity.Name, pages.lastName) {
+			if identity := object.GetIdentity(); isWithinPage(identity.Name, pages.lastName) && policy.ContainsAll(identity.Attributes, sortedAttributes) {
 				pages.keys = append(pages.keys, deviceKey{identity.Name, token.KeyPrefix(identity.PublicKey)})
 			}
 		}

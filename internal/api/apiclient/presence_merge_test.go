@@ -144,3 +144,15 @@ func TestCircuitsCountOnlyAtLatestEpochOfOnlineIngress(t *testing.T) {
 		})
 	}
 }
+
+func TestRouterHasPresenceOfControllerThatHearsIt(t *testing.T) {
+	newStatus := func(name, region, state string) *apiv1.RouterStatus {
+		return &apiv1.RouterStatus{Router: &apiv1.Router{Name: name, Region: region}, State: state, Online: state == "online", Connected: state == "online"}
+	}
+	majority := &apiv1.ListRoutersResponse{Index: 9, Routers: []*apiv1.RouterStatus{newStatus("a", "east", "online"), newStatus("b", "west", "offline")}}
+	minority := &apiv1.ListRoutersResponse{Index: 7, Routers: []*apiv1.RouterStatus{newStatus("a", "east", "offline"), newStatus("b", "old", "online"), newStatus("deleted", "west", "online")}}
+	expected := []*apiv1.RouterStatus{newStatus("a", "east", "online"), newStatus("b", "west", "online")}
+	if merged := mergeRouters([]*apiv1.ListRoutersResponse{majority, minority}); merged.Index != 9 || !areEqual(merged.Routers, expected) {
+		t.Errorf("merged = %v, expected index=9 and %v", merged, expected)
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -21,22 +22,59 @@ func countMatches[Item proto.Message](items []Item, isMatch func(Item) bool) int
 	return len(slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return !isMatch(item) }))
 }
 
-// ListRouters returns the view of the reachable controller that knows the most routers to be online.
+// ListRouters returns the routers of one snapshot. Each has the presence of the reachable controller that knows it best, because none need hear every router.
 func (c *Client) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListRoutersResponse, error) {
 	request = c.addMinIndex(request)
-	return callBestInformed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
+	responses, err := gatherIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
 		return e.runtime.ListRouters(ctx, request)
-	}, func(a, b *apiv1.ListRoutersResponse) int {
-		return cmp.Or(
-			countMatches(a.Routers, (*apiv1.RouterStatus).GetOnline)-countMatches(b.Routers, (*apiv1.RouterStatus).GetOnline),
-			countMatches(a.Routers, (*apiv1.RouterStatus).GetConnected)-countMatches(b.Routers, (*apiv1.RouterStatus).GetConnected),
-		)
-	}, func(newest, older *apiv1.ListRoutersResponse) bool {
-		return slices.EqualFunc(newest.Routers, older.Routers, func(a, b *apiv1.RouterStatus) bool { return proto.Equal(a.Router, b.Router) })
 	})
+	if err != nil {
+		return nil, err
+	}
+	merged := mergeRouters(responses)
+	c.ObserveIndex(merged.Index)
+	return merged, nil
 }
 
-// ListTerminators returns committed and provisional terminators. It selects a controller as ListRouters does.
+// mergeRouters takes the newest response first. The one with the most routers online decides between equals, because it sees which are cut off.
+func mergeRouters(responses []*apiv1.ListRoutersResponse) *apiv1.ListRoutersResponse {
+	type routerKey struct{ name, publicKey string }
+	newest, best := responses[0], map[routerKey]*apiv1.RouterStatus{}
+	slices.SortStableFunc(responses, func(a, b *apiv1.ListRoutersResponse) int {
+		return cmp.Or(
+			countMatches(b.Routers, (*apiv1.RouterStatus).GetOnline)-countMatches(a.Routers, (*apiv1.RouterStatus).GetOnline),
+			countMatches(b.Routers, (*apiv1.RouterStatus).GetConnected)-countMatches(a.Routers, (*apiv1.RouterStatus).GetConnected),
+		)
+	})
+	if slices.EqualFunc(newest.Routers, responses[0].Routers, func(a, b *apiv1.RouterStatus) bool { return proto.Equal(a.Router, b.Router) }) {
+		newest = responses[0]
+	}
+	getKey := func(status *apiv1.RouterStatus) routerKey {
+		return routerKey{status.Router.GetName(), string(status.Router.GetPublicKey())}
+	}
+	for _, response := range responses {
+		for _, status := range response.Routers {
+			if held := best[getKey(status)]; held == nil || compareRouterPresence(status, held) > 0 {
+				best[getKey(status)] = status
+			}
+		}
+	}
+	for index, status := range newest.Routers {
+		newest.Routers[index] = best[getKey(status)]
+		newest.Routers[index].Router = status.Router
+	}
+	return newest
+}
+
+func compareRouterPresence(a, b *apiv1.RouterStatus) int {
+	order := cmp.Or(ordered.CompareBools(a.Online, b.Online), ordered.CompareBools(a.Connected, b.Connected))
+	if order != 0 || a.Connected {
+		return order
+	}
+	return cmp.Compare(a.LastSeenMs, b.LastSeenMs)
+}
+
+// ListTerminators returns committed and provisional terminators. It selects the controller that knows the most to be online.
 // A terminator is online if any controller reports that, because none of them need hear every router.
 func (c *Client) ListTerminators(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
 	request = c.addMinIndex(request)
@@ -80,10 +118,10 @@ func areEqual[Item proto.Message](first, second []Item) bool {
 	return slices.EqualFunc(first, second, func(a, b Item) bool { return proto.Equal(a, b) })
 }
 
-// ListLinks selects a controller as ListRouters does.
+// ListLinks lists the links of the controller that knows the most to be up. A link is up if any controller reports that.
 func (c *Client) ListLinks(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListLinksResponse, error) {
 	request = c.addMinIndex(request)
-	return callBestInformed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListLinksResponse, error) {
+	responses, err := gatherRanked(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListLinksResponse, error) {
 		return e.runtime.ListLinks(ctx, request)
 	}, func(a, b *apiv1.ListLinksResponse) int {
 		return countMatches(a.Links, (*apiv1.LinkStatus).GetUp) - countMatches(b.Links, (*apiv1.LinkStatus).GetUp)
@@ -91,4 +129,19 @@ func (c *Client) ListLinks(ctx context.Context, request *apiv1.ListRuntimeReques
 		// A link is presence only.
 		return true
 	})
+	if err != nil {
+		return nil, err
+	}
+	upByName := map[string]*apiv1.LinkStatus{}
+	for _, response := range slices.Backward(responses) {
+		for _, link := range response.Links {
+			if link.Up {
+				upByName[link.Name] = link
+			}
+		}
+	}
+	for index, link := range responses[0].Links {
+		responses[0].Links[index] = cmp.Or(upByName[link.Name], link)
+	}
+	return responses[0], nil
 }

@@ -77,6 +77,7 @@ func Parse(fileName string, data []byte) (*apiv1.Transaction, error) {
 // Check resolves the names and runs the assertions of transaction offline, against its own objects alone.
 func Check(transaction *apiv1.Transaction) error {
 	snapshot := store.Empty()
+	transaction = omitPlacement(transaction)
 	if countOperations(transaction) > store.MaxOperations {
 		// Identities that are not staff refer to nothing, so they can precede the rest.
 		remaining := &apiv1.Transaction{Assertions: transaction.Assertions}
@@ -100,6 +101,18 @@ func Check(transaction *apiv1.Transaction) error {
 	}
 	_, err := snapshot.DryRun(transaction)
 	return err
+}
+
+// omitPlacement returns transaction without voter_placement, which depends on controllers that no manifest lists.
+func omitPlacement(transaction *apiv1.Transaction) *apiv1.Transaction {
+	puts := slices.Clone(transaction.Puts)
+	for index, object := range puts {
+		if object.GetClusterSettings() != nil {
+			puts[index] = object.CloneVT()
+			puts[index].GetClusterSettings().VoterPlacement = apiv1.Placement_PLACEMENT_UNSPECIFIED
+		}
+	}
+	return &apiv1.Transaction{Puts: puts, Assertions: transaction.Assertions}
 }
 
 func countOperations(transaction *apiv1.Transaction) int {

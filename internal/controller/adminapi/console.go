@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
 
 func (s *Server) newConsoleHandler() http.Handler {
@@ -34,6 +35,25 @@ func (s *Server) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReques
 	}
 	view.ConfirmServices(request.HostedServices)
 	return console.SummarizeNetwork(view, request.Offsets), nil
+}
+
+// maxSearchRequestSize has room for the presence of three million identities.
+const maxSearchRequestSize = 16 << 20
+
+// newSearchHandler reads a request above maxRequestSize only from an operator. Any other is authorized at its min_index alone.
+func (s *Server) newSearchHandler() http.Handler {
+	newHandler := func(maxSize int) http.Handler {
+		_, handler := apiv1connect.NewConsoleServiceHandler(s, s.buildOptions(maxSize))
+		return s.limitConcurrency(limitBody(encodeRefusals(handler), int64(maxSize)))
+	}
+	small, large := newHandler(maxRequestSize), checkBeforeBody(newHandler(maxSearchRequestSize), s.authorizeOperatorBody)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength > maxRequestSize {
+			large.ServeHTTP(writer, request)
+		} else {
+			small.ServeHTTP(writer, request)
+		}
+	})
 }
 
 // Search implements ConsoleService.

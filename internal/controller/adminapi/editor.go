@@ -14,10 +14,12 @@ import (
 // newPreviewHandler takes an edit as large as Apply does, and reads it only from an admin.
 func (s *Server) newPreviewHandler() http.Handler {
 	_, handler := apiv1connect.NewEditorServiceHandler(s, s.buildOptions(maxApplyRequestSize))
-	return checkBeforeBody(limitBody(encodeRefusals(handler), maxApplyRequestSize), func(request *http.Request) error {
-		_, err := s.authorizeOperator(request.Context(), lease.LocalRead)
-		return err
-	})
+	return checkBeforeBody(limitBody(encodeRefusals(handler), maxApplyRequestSize), s.authorizeOperatorBody)
+}
+
+func (s *Server) authorizeOperatorBody(request *http.Request) error {
+	_, err := s.authorizeOperator(request.Context(), lease.LocalRead)
+	return err
 }
 
 // FindObjects implements EditorService.

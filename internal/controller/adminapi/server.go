@@ -94,6 +94,7 @@ func (s *Server) newRoutes() *http.ServeMux {
 	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
 	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, checkBeforeBody(limitBody(encodeRefusals(applyHandler), maxApplyRequestSize), s.authorizeApplyBody))
 	mux.Handle(apiv1connect.EditorServicePreviewEditProcedure, s.newPreviewHandler())
+	mux.Handle(apiv1connect.ConsoleServiceSearchProcedure, s.newSearchHandler())
 	sharePath, shareHandler := apiv1connect.NewBlockServiceHandler(s, s.buildOptions(maxShareRequestSize))
 	mux.Handle(sharePath, checkBeforeBody(limitBody(encodeRefusals(shareHandler), maxShareRequestSize), s.authorizeController))
 

@@ -3,6 +3,7 @@ package console
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -189,4 +190,6 @@ func BenchmarkSummarizeNetwork(b *testing.B) {
 func (fakeNetwork) ListHostTerminators(ids.Service, ids.Identity) []routing.TerminatorStatus {
 	return nil
 }
-func (fakeNetwork) CountBoundHosts(ids.Service) int { return 0 }
+func (fakeNetwork) ScanHostTerminators(ids.Service) iter.Seq[[]routing.TerminatorStatus] {
+	return slices.Values([][]routing.TerminatorStatus{})
+}

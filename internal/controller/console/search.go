@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -22,7 +23,18 @@ func Search(view *diagnosis.View, request *apiv1.SearchRequest) (*apiv1.SearchRe
 	if request.Flag != "" && !slices.Contains(listKnownFlags(), request.Flag) {
 		return nil, apierror.New(apierror.InvalidArgument, "flag=%.64q is unknown, expected one of: %s", request.Flag, strings.Join(listKnownFlags(), ", "))
 	}
-	found := &matcher{view: view, request: request, terms: terms}
+	if request.RequestsPresence {
+		return &apiv1.SearchResponse{Index: snapshot.Index(), Presence: collectPresence(view)}, nil
+	}
+	found := &matcher{view: view, request: request, terms: terms, isOnlineElsewhere: map[ids.Identity]bool{}}
+	for _, id := range request.Presence.GetIdentityIds() {
+		found.isOnlineElsewhere[ids.Identity(id)] = true
+	}
+	var hostedServices []string
+	for _, id := range request.Presence.GetServiceIds() {
+		hostedServices = append(hostedServices, snapshot.Service(ids.Service(id)).GetName())
+	}
+	view.ConfirmServices(hostedServices)
 	for identity := range snapshot.IdentitiesAfter("") {
 		if matchesTerms(terms, identity.Name, identity.Attributes, nil) && found.hasFlag(func() []string { return found.listIdentityFlags(&identity) }) {
 			found.addName(identity.Name)
@@ -52,7 +64,34 @@ func Search(view *diagnosis.View, request *apiv1.SearchRequest) (*apiv1.SearchRe
 		router := snapshot.RouterByName(name)
 		return router.Attributes, found.listRouterFlags(router)
 	})
-	return &apiv1.SearchResponse{Index: snapshot.Index(), Groups: []*apiv1.SearchGroup{identities, services, routers}}, nil
+	return &apiv1.SearchResponse{Index: snapshot.Index(), Groups: []*apiv1.SearchGroup{identities, services, routers}, HeardRouterIds: listHeardRouters(view)}, nil
+}
+
+func listHeardRouters(view *diagnosis.View) (routerIDs []uint32) {
+	for router := range view.Snapshot.Routers() {
+		if view.IsHeard(ids.Router(router.Id)) {
+			routerIDs = append(routerIDs, router.Id)
+		}
+	}
+	return routerIDs
+}
+
+func collectPresence(view *diagnosis.View) *apiv1.SearchPresence {
+	heard := &apiv1.SearchPresence{RouterStates: map[uint32]string{}}
+	for _, id := range listHeardRouters(view) {
+		heard.RouterStates[id] = view.Topology().Routers[ids.Router(id)].State
+	}
+	for identity := range view.Snapshot.Identities() {
+		if device := view.ReadDevice(&identity); device.IsOnline && slices.ContainsFunc(device.Routers, view.IsHeard) {
+			heard.IdentityIds = append(heard.IdentityIds, uint32(identity.ID))
+		}
+	}
+	for service := range view.Snapshot.Services() {
+		if view.ReadServiceState(ids.Service(service.Id)) == apiv1.ServiceState_SERVICE_STATE_ONLINE {
+			heard.ServiceIds = append(heard.ServiceIds, service.Id)
+		}
+	}
+	return heard
 }
 
 // matcher collects the matches of one kind at a time.
@@ -61,6 +100,8 @@ type matcher struct {
 	request *apiv1.SearchRequest
 	terms   []string
 	names   []string
+	// isOnlineElsewhere holds the identities of request.Presence.
+	isOnlineElsewhere map[ids.Identity]bool
 }
 
 // hasFlag calls listFlags only if the request has a flag.
@@ -96,9 +137,10 @@ func listKnownFlags() []string {
 
 func (m *matcher) listIdentityFlags(identity *store.Identity) []string {
 	device := m.view.ReadDevice(identity)
+	isAbsent := !device.IsOnline && !m.isOnlineElsewhere[identity.ID]
 	return listSetFlags(
 		flag{"admin", identity.Admin}, flag{"blocked", identity.Blocked || m.view.State.Blocks.Contains(identity.ID)},
-		flag{"never seen", identity.Enrolled && device.LastSeenMs == 0}, flag{"not enrolled", !identity.Enrolled}, flag{"offline", !device.IsOnline && device.LastSeenMs != 0})
+		flag{"never seen", isAbsent && identity.Enrolled && device.LastSeenMs == 0}, flag{"not enrolled", !identity.Enrolled}, flag{"offline", isAbsent && device.LastSeenMs != 0})
 }
 
 func (m *matcher) listServiceFlags(service *apiv1.Service) []string {
@@ -109,8 +151,11 @@ func (m *matcher) listServiceFlags(service *apiv1.Service) []string {
 }
 
 func (m *matcher) listRouterFlags(router *apiv1.Router) []string {
-	summary := m.view.Topology().Routers[ids.Router(router.Id)]
-	return listSetFlags(flag{"draining", router.GetDraining()}, flag{summary.State, summary.Health != apiv1.RouterHealth_ROUTER_HEALTH_ONLINE}, flag{"transit", router.Transit})
+	state := m.view.Topology().Routers[ids.Router(router.Id)].State
+	if !m.view.IsHeard(ids.Router(router.Id)) {
+		state = cmp.Or(m.request.Presence.GetRouterStates()[router.Id], state)
+	}
+	return listSetFlags(flag{"draining", router.GetDraining()}, flag{state, state != "online"}, flag{"transit", router.Transit})
 }
 
 type flag struct {

@@ -123,3 +123,25 @@ func BenchmarkSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestSearchTakesPresenceFromOtherControllers(t *testing.T) {
+	snapshot := buildSnapshot(t, &apiv1.Identity{Id: 2, Name: "printer", PublicKey: make([]byte, 32)}, &apiv1.Service{Id: 1, Name: "labels"}, newRouter(9, "gate", "west", false))
+	hearing := fakeNetwork{
+		routers: []routing.RouterStatus{{ID: 9, Alive: true, Connected: true}}, terminators: []routing.TerminatorStatus{{Service: 1, Host: 2, Router: 9, Online: true, Allowed: true}},
+	}
+	heard, err := Search(newView(snapshot, hearing), &apiv1.SearchRequest{RequestsPresence: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	heard.Presence.IdentityIds = append(heard.Presence.IdentityIds, 2)
+	for presence, expected := range map[*apiv1.SearchPresence][]string{nil: {"never seen", "never hosted", "offline"}, heard.Presence: nil} {
+		response, err := Search(newView(snapshot, fakeNetwork{}), &apiv1.SearchRequest{Presence: presence})
+		var flags []string
+		for _, group := range response.GetGroups() {
+			flags = append(flags, group.Matches[0].Flags...)
+		}
+		if err != nil || !slices.Equal(flags, expected) {
+			t.Errorf("presence = %v: flags = %q, error = %v, expected %q", presence, flags, err, expected)
+		}
+	}
+}

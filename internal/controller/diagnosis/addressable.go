@@ -1,14 +1,17 @@
 package diagnosis
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// An addressable service may have a million hosts. So a View only counts them, and examines the one that a request names.
+// An addressable service may have a million hosts. So a View examines the one that a request names, or else a sample.
 
 const bindHostStep = "Run `holdfast host --service NAME --target HOST:PORT` with an identity that a bind policy selects."
 
@@ -16,33 +19,108 @@ func (v *View) isAddressable(service ids.Service) bool {
 	return v.Snapshot.Service(service).GetAddressable()
 }
 
-// countBoundHosts returns 0 unless service is addressable.
-func (v *View) countBoundHosts(service ids.Service) int {
-	if !v.isAddressable(service) {
-		return 0
-	}
-	return v.network.CountBoundHosts(service)
+// isSampled reports whether listHosts returns only a sample of the hosts of service.
+func (v *View) isSampled(service ids.Service) bool {
+	return v.isAddressable(service) && v.namedHost.service != service
 }
 
-func judgeAddressableService(hostCount int) *apiv1.Verdict {
-	if hostCount == 0 {
-		return &apiv1.Verdict{Headline: "Addressable, with no bound host", NextStep: bindHostStep}
+// scanHosts yields the bound hosts of an addressable service that the configuration lets serve.
+func (v *View) scanHosts(service ids.Service) iter.Seq[*host] {
+	return func(yield func(*host) bool) {
+		for terminators := range v.network.ScanHostTerminators(service) {
+			var found *host
+			for _, announced := range terminators {
+				if key, isValid := v.findHostKey(&announced); isValid {
+					found = cmp.Or(found, &host{hostKey: key, isDisabled: v.isDisabled(key)})
+					found.routers = appendUnique(found.routers, announced.Router)
+					v.addAnnouncement(found, &announced)
+				}
+			}
+			if found != nil && !yield(found) {
+				return
+			}
+		}
 	}
-	return &apiv1.Verdict{Severity: good, Headline: "Addressable, with " + formatCount(hostCount, "bound host")}
+}
+
+// sampleHosts returns one reachable host of an addressable service, without routers, because it stands for all. If there is
+// none, it returns one host for each router and condition, or else the last that was bound. The result is never nil.
+func (v *View) sampleHosts(service ids.Service) []*host {
+	type hostClass struct {
+		router                  ids.Router
+		isOnline, isUnconfirmed bool
+	}
+	samples := map[hostClass]*host{}
+	for found := range v.scanHosts(service) {
+		if v.isReachable(found) {
+			found.routers = nil
+			return []*host{found}
+		}
+		for _, router := range found.routers {
+			class := hostClass{router, found.isOnline(), found.isUnconfirmed()}
+			if held := samples[class]; held == nil || found.identity < held.identity {
+				samples[class] = found
+			}
+		}
+	}
+	hosts := slices.AppendSeq([]*host{}, maps.Values(samples))
+	last := v.devices.FindLastHost(service)
+	if _, exists := v.Snapshot.Identity(last.Identity); exists && len(hosts) == 0 {
+		key := hostKey{service: service, identity: last.Identity}
+		hosts = append(hosts, &host{hostKey: key, isDisabled: v.isDisabled(key), routers: []ids.Router{last.Router}})
+	}
+	slices.SortFunc(hosts, func(a, b *host) int { return cmp.Compare(a.identity, b.identity) })
+	return slices.Compact(hosts)
+}
+
+// findUsableSample returns a host of listHosts that is reachable, or that has a path from one of ingresses, or else nil.
+func (v *View) findUsableSample(ingresses []ids.Router, service ids.Service) *host {
+	for _, found := range v.listHosts(service) {
+		if v.isReachable(found) {
+			return found
+		}
+		if found.isOnline() {
+			if _, err := v.findPath(ingresses, service, v.formatHostName(found)); err == nil {
+				return found
+			}
+		}
+	}
+	return nil
+}
+
+// listAddressableBinds is indexBinds for one addressable service. It stops early once isSufficient, which may be nil, holds.
+func (v *View) listAddressableBinds(service ids.Service, isSufficient func([]instance) bool) (binds []bind) {
+	checkedLength := 0
+	for terminators := range v.network.ScanHostTerminators(service) {
+		for _, announced := range terminators {
+			binds = v.appendBind(binds, &announced)
+		}
+		if isSufficient != nil && len(binds) > 2*checkedLength {
+			if checkedLength = len(binds); isSufficient(v.listInstances(binds)) {
+				break
+			}
+		}
+	}
+	return binds
 }
 
 // checkNamedHost replaces checkHosts and checkPath if the service is addressable or name is not empty.
 func (e *explainer) checkNamedHost(name string) {
 	identity, exists := e.Snapshot.IdentityByName(name)
 	nameError := address.CheckHostIdentity(name)
-	switch count := e.countBoundHosts(e.service); {
+	switch {
 	case !e.isAddressable(e.service):
 		e.fail("terminator", "not_addressable", fmt.Sprintf("the service is not addressable, so a dial cannot name host %.256q", name),
 			"Name no host, or have an admin apply the service with `addressable: true`.")
-	case name == "" && count == 0:
+	case name == "" && len(e.listHosts(e.service)) == 0:
 		e.fail("terminator", "never_hosted", "the service is addressable, and no host is bound", bindHostStep)
+	case name == "" && e.findUsableSample(e.listIngresses(), e.service) == nil:
+		if index := slices.IndexFunc(e.listHosts(e.service), (*host).isOnline); index >= 0 {
+			e.hostName = e.formatHostName(e.listHosts(e.service)[index])
+		}
+		e.checkPath(e.checkHosts())
 	case name == "":
-		e.pass("terminator", fmt.Sprintf("the service is addressable, with %s: each dial must name one, and --host checks it", formatCount(count, "bound host")))
+		e.pass("terminator", fmt.Sprintf("the service is addressable, with %s: each dial must name one, and --host checks it", formatCount(e.CountHosts(e.service).Online, "bound host")))
 	case !exists:
 		e.fail("terminator", "unknown_host", fmt.Sprintf("identity %.256q does not exist", name), unknownNameStep)
 	case nameError != nil:

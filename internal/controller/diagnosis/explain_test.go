@@ -2,6 +2,7 @@ package diagnosis
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -108,6 +109,13 @@ func (w *world) ListLinks() []routing.LinkStatus {
 }
 
 func (w *world) ListTerminators() []routing.TerminatorStatus {
+	if w.state.Snapshot.Service(serviceID).GetAddressable() {
+		return nil
+	}
+	return w.listAnnounced()
+}
+
+func (w *world) listAnnounced() []routing.TerminatorStatus {
 	if !w.isHosted {
 		return nil
 	}
@@ -224,4 +232,7 @@ func TestExplainNamesTheMissingCondition(t *testing.T) {
 }
 
 func (*world) ListHostTerminators(ids.Service, ids.Identity) []routing.TerminatorStatus { return nil }
-func (*world) CountBoundHosts(ids.Service) int                                          { return 0 }
+
+func (w *world) ScanHostTerminators(ids.Service) iter.Seq[[]routing.TerminatorStatus] {
+	return slices.Chunk(w.listAnnounced(), 1)
+}

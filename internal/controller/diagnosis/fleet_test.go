@@ -2,6 +2,7 @@ package diagnosis
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"testing"
 
@@ -140,4 +141,6 @@ func (f *fleet) FindPath(ingress ids.Router, service ids.Service, _ string) ([]i
 }
 
 func (*fleet) ListHostTerminators(ids.Service, ids.Identity) []routing.TerminatorStatus { return nil }
-func (*fleet) CountBoundHosts(ids.Service) int                                          { return 0 }
+func (*fleet) ScanHostTerminators(ids.Service) iter.Seq[[]routing.TerminatorStatus] {
+	return slices.Values([][]routing.TerminatorStatus{})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
@@ -13,6 +14,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
+
+// maxRecordDelay bounds the time from a bind to the commit of its record, while there is quorum.
+const maxRecordDelay = 3 * time.Second
 
 // hostKey names an identity's binds of a service, or a terminator that a router hosts.
 type hostKey struct {
@@ -32,6 +36,8 @@ type host struct {
 	// terminatorCount is the number of its rows in ListTerminators.
 	terminatorCount int
 	isDisabled      bool
+	// mayLackRecord means that it has bound since about the loss of quorum.
+	mayLackRecord bool
 }
 
 func (h *host) isOnline() bool { return len(h.onlineRouters) > 0 && !h.isDisabled }
@@ -62,7 +68,7 @@ func (v *View) IsUnconfirmed(service ids.Service) bool {
 
 // IsOnline reports whether a router that this controller hears announces terminator as usable.
 func (v *View) IsOnline(terminator routing.TerminatorStatus) bool {
-	return terminator.Online && terminator.Allowed && v.isAlive(terminator.Router) && v.isHeard(terminator.Router)
+	return terminator.Online && terminator.Allowed && v.isAlive(terminator.Router) && v.IsHeard(terminator.Router)
 }
 
 // isReachable holds for an online host that other sites have a path to.
@@ -81,6 +87,9 @@ func appendUnique(routers []ids.Router, router ids.Router) []ids.Router {
 func (v *View) listHosts(service ids.Service) []*host {
 	if v.hosts == nil {
 		v.indexHosts()
+	}
+	if v.hosts[service] == nil && v.isSampled(service) {
+		v.hosts[service] = v.sampleHosts(service)
 	}
 	return v.hosts[service]
 }
@@ -120,7 +129,7 @@ func (v *View) SummarizeServices() map[ids.Service]ServiceSummary {
 	}
 	for service := range v.Snapshot.Services() {
 		if service.Addressable {
-			summaries[ids.Service(service.Id)] = ServiceSummary{IsReachable: v.countBoundHosts(ids.Service(service.Id)) > 0}
+			summaries[ids.Service(service.Id)] = ServiceSummary{IsReachable: slices.ContainsFunc(v.sampleHosts(ids.Service(service.Id)), v.isReachable)}
 		}
 	}
 	return summaries
@@ -160,27 +169,34 @@ func (v *View) indexHosts() {
 		if announced.Provisional {
 			found.terminatorCount++
 		}
-		if !announced.Online || !v.isAlive(announced.Router) {
-			continue
-		}
-		if v.IsOnline(announced) {
-			found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
-			found.protocols = append(found.protocols, announced.TargetProtocol)
-		} else {
-			found.unheardRouters = appendUnique(found.unheardRouters, announced.Router)
+		v.addAnnouncement(found, &announced)
+	}
+	// With quorum every bind gets a record, so only a later bind may lack one without having been deleted.
+	status := v.State.Status
+	recordedBeforeMs := v.nowMs - (status.Age + maxRecordDelay).Milliseconds()
+	for uncommitted, boundAtMs := range v.devices.ListHosts() {
+		if _, exists := v.Snapshot.Identity(uncommitted.Identity); exists && !v.isAddressable(uncommitted.Service) {
+			found := addHost(hostKey{service: uncommitted.Service, identity: uncommitted.Identity}, uncommitted.Router)
+			found.mayLackRecord = found.mayLackRecord || !status.Quorum && (!status.AgeKnown || boundAtMs >= recordedBeforeMs)
 		}
 	}
-	for _, uncommitted := range v.devices.ListHosts() {
-		if _, exists := v.Snapshot.Identity(uncommitted.Identity); exists && !v.isAddressable(uncommitted.Service) {
-			addHost(hostKey{service: uncommitted.Service, identity: uncommitted.Identity}, uncommitted.Router)
-		}
+}
+
+func (v *View) addAnnouncement(found *host, announced *routing.TerminatorStatus) {
+	switch {
+	case !announced.Online || !v.isAlive(announced.Router):
+	case v.IsOnline(*announced):
+		found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
+		found.protocols = append(found.protocols, announced.TargetProtocol)
+	default:
+		found.unheardRouters = appendUnique(found.unheardRouters, announced.Router)
 	}
 }
 
 // ReadServiceState says whether service has a host that takes new circuits from other sites.
 func (v *View) ReadServiceState(service ids.Service) apiv1.ServiceState {
 	switch hosts := v.listHosts(service); {
-	case slices.ContainsFunc(hosts, v.isReachable) || v.isHeardElsewhere(service) || v.countBoundHosts(service) > 0:
+	case slices.ContainsFunc(hosts, v.isReachable) || v.isHeardElsewhere(service):
 		return apiv1.ServiceState_SERVICE_STATE_ONLINE
 	case len(hosts) == 0:
 		return apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED
@@ -196,9 +212,9 @@ func (v *View) IsDegraded(service ids.Service) bool {
 	})
 }
 
-// isExpected reports whether the configuration means a host to serve. With quorum every bind gets a record, so a host without one was deleted.
+// isExpected reports whether the configuration means a host to serve. A host without a record was deleted, unless quorum was lost before it got one.
 func (v *View) isExpected(found *host) bool {
-	isDeleted := found.terminatorCount == 0 && v.State.Status.Quorum
+	isDeleted := found.terminatorCount == 0 && !found.mayLackRecord
 	return !isDeleted && !found.isDisabled && (found.terminator != nil || v.checkBind(found) == policy.NotDenied)
 }
 
@@ -213,10 +229,11 @@ type HostCounts struct{ Total, Online, Reachable, Terminators int }
 
 // CountHosts counts the hosts that service has or has had.
 func (v *View) CountHosts(service ids.Service) (counts HostCounts) {
-	if count := v.countBoundHosts(service); count > 0 && v.namedHost.service != service {
-		return HostCounts{Total: count, Online: count, Reachable: count}
+	hosts := slices.Values(v.listHosts(service))
+	if v.isSampled(service) {
+		hosts = v.scanHosts(service)
 	}
-	for _, found := range v.listHosts(service) {
+	for found := range hosts {
 		counts.Total++
 		counts.Terminators += found.terminatorCount
 		if found.isOnline() {
@@ -226,6 +243,8 @@ func (v *View) CountHosts(service ids.Service) (counts HostCounts) {
 			counts.Reachable++
 		}
 	}
+	// The sample may be a host that is no longer bound.
+	counts.Total = max(counts.Total, len(v.listHosts(service)))
 	return counts
 }
 
@@ -237,6 +256,9 @@ func (v *View) IsHostedThrough(service ids.Service, router ids.Router) bool {
 // DescribeHosts returns up to limit hosts of service from offset on: those that are unreachable first, then by name.
 func (v *View) DescribeHosts(service ids.Service, offset, limit int) (described []*apiv1.ServiceHost) {
 	hosts := v.listHosts(service)
+	if v.isSampled(service) && slices.ContainsFunc(hosts, v.isReachable) {
+		return nil
+	}
 	slices.SortFunc(hosts, func(a, b *host) int {
 		return cmp.Or(ordered.CompareBools(v.isReachable(a), v.isReachable(b)), strings.Compare(v.formatHostName(a), v.formatHostName(b)))
 	})

@@ -19,7 +19,8 @@ const silentRouterStep = "Ask again in 3 s. By then the links of a router that h
 
 const forbiddenRouterStep = "An admin can apply a use_router policy that selects the identity and that router. Otherwise the device must reach a permitted router: check its `--router` flags and its network."
 
-func (v *View) isHeard(router ids.Router) bool {
+// IsHeard reports whether this controller has a recent report from router.
+func (v *View) IsHeard(router ids.Router) bool {
 	return v.Routers[router].Connected && v.Routers[router].Silence < maxRouterSilence
 }
 
@@ -35,12 +36,12 @@ func (v *View) discountSilentRouters() {
 	}
 	hasHeardNeighbor := map[ids.Router]bool{}
 	for _, link := range v.network.ListLinks() {
-		hasHeardNeighbor[link.From] = hasHeardNeighbor[link.From] || link.Up && v.isHeard(link.To)
-		hasHeardNeighbor[link.To] = hasHeardNeighbor[link.To] || link.Up && v.isHeard(link.From)
+		hasHeardNeighbor[link.From] = hasHeardNeighbor[link.From] || link.Up && v.IsHeard(link.To)
+		hasHeardNeighbor[link.To] = hasHeardNeighbor[link.To] || link.Up && v.IsHeard(link.From)
 	}
 	for id, router := range v.Routers {
 		hasLinkEvidence := hasHeardNeighbor[id] && (!router.Connected || router.Silence >= protocol.CloseTimeout)
-		router.Alive = router.Alive && (v.isHeard(id) || hasLinkEvidence)
+		router.Alive = router.Alive && (v.IsHeard(id) || hasLinkEvidence)
 		v.Routers[id] = router
 		if !router.Alive && router.Connected && hasHeardNeighbor[id] {
 			v.silent = append(v.silent, id)
@@ -104,7 +105,7 @@ func (v *View) listIngressesUnless(isWorking func(ids.Router) bool) (routers []i
 // ListHeardIngresses returns the names of the routers that use_router policies select, and that this controller hears.
 func (v *View) ListHeardIngresses() (names []string) {
 	for router := range v.Snapshot.Routers() {
-		if id := ids.Router(router.Id); v.isHeard(id) && v.Snapshot.HasRouterPolicy(id) {
+		if id := ids.Router(router.Id); v.IsHeard(id) && v.Snapshot.HasRouterPolicy(id) {
 			names = append(names, router.Name)
 		}
 	}

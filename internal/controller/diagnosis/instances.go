@@ -27,15 +27,26 @@ func compareInstances(a, b bind) int {
 // The last announcement of an unheard router counts, because other controllers may hear it.
 type serviceBinds map[ids.Service][]bind
 
-func (v *View) indexBinds() serviceBinds {
+// indexBinds passes isSufficient to listAddressableBinds.
+func (v *View) indexBinds(isSufficient func([]instance) bool) serviceBinds {
 	binds := make(serviceBinds, v.Snapshot.Count(apiv1.Kind_KIND_SERVICE))
 	for _, announced := range v.network.ListTerminators() {
-		key, isValid := v.findHostKey(&announced)
-		if isOnline := announced.Online && v.isAlive(announced.Router); isValid && isOnline && !v.isDisabled(key) {
-			binds[key.service] = append(binds[key.service], bind{key.identity, announced.Instance, announced.Router, announced.Location, v.Topology().core[announced.Router]})
+		binds[announced.Service] = v.appendBind(binds[announced.Service], &announced)
+	}
+	for service := range v.Snapshot.Services() {
+		if id := ids.Service(service.Id); service.Addressable {
+			binds[id] = v.listAddressableBinds(id, isSufficient)
 		}
 	}
 	return binds
+}
+
+func (v *View) appendBind(binds []bind, announced *routing.TerminatorStatus) []bind {
+	key, isValid := v.findHostKey(announced)
+	if isOnline := announced.Online && v.isAlive(announced.Router); !isValid || !isOnline || v.isDisabled(key) {
+		return binds
+	}
+	return append(binds, bind{key.identity, announced.Instance, announced.Router, announced.Location, v.Topology().core[announced.Router]})
 }
 
 // instance is one process that hosts a service.

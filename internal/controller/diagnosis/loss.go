@@ -41,7 +41,11 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 		return nil, err
 	}
 	response := &apiv1.PredictLossResponse{Index: v.Snapshot.Index(), Controller: v.controller, OnlineRouterCount: uint32(v.Topology().OnlineCount)}
-	groups, binds := v.groupDevices(), v.indexBinds()
+	groups, binds := v.groupDevices(), v.indexBinds(nil)
+	instancesByService := make(map[ids.Service][]instance, len(binds))
+	for service, serviceBinds := range binds {
+		instancesByService[service] = v.listInstances(serviceBinds)
+	}
 	for _, lost := range losses {
 		prediction := &apiv1.LossPrediction{Loss: lost.name, KeepsQuorum: KeepsQuorum(members, lost.regions)}
 		core := v.findCore(lost.routers)
@@ -51,7 +55,7 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 			}
 		}
 		for service := range v.Snapshot.Services() {
-			switch instances := v.listInstances(binds[ids.Service(service.Id)]); {
+			switch instances := instancesByService[ids.Service(service.Id)]; {
 			case len(instances) == 0:
 			case !slices.ContainsFunc(instances, func(each instance) bool { return each.mayOutlast(lost, core) }):
 				prediction.LostServices = append(prediction.LostServices, service.Name)

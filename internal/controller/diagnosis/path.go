@@ -26,7 +26,7 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 	for _, described := range hosts {
 		details = append(details, described.Detail)
 	}
-	if counts.Total > len(hosts) {
+	if counts.Total > len(hosts) && !e.isSampled(e.service) {
 		details = append(details, fmt.Sprintf("%s lists %d more", advice.FormatCommand("get terminators"), counts.Total-len(hosts)))
 	}
 	switch detail := strings.Join(details, "; "); {
@@ -37,7 +37,7 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 		e.pass("terminator", strings.Join(append(details, e.describeAvoidedHosts(e.service)...), "; "))
 	case e.IsUnconfirmed(e.service):
 		e.fail("terminator", "host_unconfirmed", "no terminator is known to be online: "+strings.Join(details[1:], "; "), noControllerStep)
-	case counts.Total == 0:
+	case len(hosts) == 0:
 		e.fail("terminator", "never_hosted", "no terminator is online, and the service has never had a host", neverHostedStep)
 	default:
 		e.fail("terminator", "host_down", "no terminator is online: "+strings.Join(details[1:], "; "), hosts[0].NextStep)

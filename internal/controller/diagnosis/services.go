@@ -100,7 +100,7 @@ func (e *explainer) checkServices() {
 			continue
 		}
 		e.grantCount++
-		if e.isHeardElsewhere(id) || e.countBoundHosts(id) > 0 {
+		if e.isHeardElsewhere(id) || e.isSampled(id) && e.findUsableSample(ingresses, id) != nil {
 			continue
 		}
 		if e.IsUnconfirmed(id) {
@@ -127,7 +127,7 @@ func (e *explainer) checkServices() {
 
 // findPath returns the path from the first of ingresses that has one, or errDirectLink with a path that may not exist.
 func (v *View) findPath(ingresses []ids.Router, service ids.Service, hostName string) (path []ids.Router, err error) {
-	if v.CountHosts(service).Online == 0 {
+	if !slices.ContainsFunc(v.listHosts(service), (*host).isOnline) {
 		return nil, apierror.NoTerminator
 	}
 	var directPath []ids.Router

@@ -88,8 +88,11 @@ func (e *explainer) formatExplainStep(service string) string {
 // JudgeService takes the number of identities that may dial service.
 func (v *View) JudgeService(service ids.Service, clientCount uint32) *apiv1.Verdict {
 	hosts, counts := v.DescribeHosts(service, 0, 1), v.CountHosts(service)
-	if v.isAddressable(service) {
-		return judgeAddressableService(counts.Total)
+	if v.isAddressable(service) && counts.Total == 0 {
+		return &apiv1.Verdict{Headline: "Addressable, with no bound host", NextStep: bindHostStep}
+	}
+	if v.isAddressable(service) && (counts.Reachable > 0 || len(hosts) == 0) {
+		return &apiv1.Verdict{Severity: good, Headline: "Addressable, with " + formatCount(counts.Online, "bound host")}
 	}
 	if len(hosts) == 0 {
 		return &apiv1.Verdict{Headline: "Never hosted", NextStep: neverHostedStep}

@@ -5,6 +5,7 @@ package diagnosis
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,7 @@ type Network interface {
 	// ListTerminators omits those of addressable services, which the next two methods describe.
 	ListTerminators() []routing.TerminatorStatus
 	ListHostTerminators(service ids.Service, host ids.Identity) []routing.TerminatorStatus
-	CountBoundHosts(service ids.Service) int
+	ScanHostTerminators(service ids.Service) iter.Seq[[]routing.TerminatorStatus]
 	// FindPath returns the route of a dial through ingress, or NO_TERMINATOR or NO_PATH. host is empty unless the service is addressable.
 	FindPath(ingress ids.Router, service ids.Service, host string) ([]ids.Router, error)
 }

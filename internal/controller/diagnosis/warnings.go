@@ -37,7 +37,9 @@ func (v *View) ListWarnings() []string {
 		}
 	}
 	var singleHosted []string
-	binds := v.indexBinds()
+	binds := v.indexBinds(func(instances []instance) bool {
+		return len(instances) > 1 && t.findCommonRegion(listAllRouters(instances)) == "" && findHostRegion(instances) == ""
+	})
 	for service := range v.Snapshot.Services() {
 		if slices.Contains(service.Attributes, singleRegionAttribute) {
 			continue

@@ -68,12 +68,17 @@ type Host struct {
 	Router   ids.Router
 }
 
-// RecordHosts remembers the Hosts in a report of router, except those of addressable services, which are too many.
+// RecordHosts remembers the Hosts in a report of router. An addressable service has too many, so only its last is kept.
 func (t *Table) RecordHosts(snapshot *store.Snapshot, router ids.Router, report *wirev1.PresenceReport) {
 	nowMs := t.readTimeMs()
 	for _, announced := range report.Terminators {
 		host := Host{ids.Service(announced.ServiceId), ids.Identity(announced.HostId), router}
 		if snapshot.Service(host.Service).GetAddressable() {
+			if snapshot.CanBind(host.Identity, host.Service) {
+				t.mutex.Lock()
+				t.lastHosts[host.Service] = host
+				t.mutex.Unlock()
+			}
 			continue
 		}
 		if !announced.Online || !snapshot.CanBind(host.Identity, host.Service) || snapshot.HasTerminatorRecord(host.Service, host.Identity, router, announced.Instance) {
@@ -87,11 +92,18 @@ func (t *Table) RecordHosts(snapshot *store.Snapshot, router ids.Router, report 
 	}
 }
 
-// ListHosts returns the Hosts in no particular order.
-func (t *Table) ListHosts() []Host {
+// ListHosts returns the cluster time of the last announcement of each Host.
+func (t *Table) ListHosts() map[Host]int64 {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.Collect(maps.Keys(t.hosts))
+	return maps.Clone(t.hosts)
+}
+
+// FindLastHost returns the last announced host of an addressable service, or the zero Host.
+func (t *Table) FindLastHost(service ids.Service) Host {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.lastHosts[service]
 }
 
 func (t *Table) deleteExpired() {

@@ -37,6 +37,8 @@ type Table struct {
 	feeds    map[ids.Router]*feed
 	refusals map[Holder]Refusal
 	hosts    map[Host]int64
+	// lastHosts has one Host of each addressable service.
+	lastHosts map[ids.Service]Host
 	// denials holds the names of the services that an identity was last denied, oldest first, by its name.
 	denials map[string][]Refusal
 	// startedAtMs is when the records begin, or 0 before the first report.
@@ -55,7 +57,8 @@ type Table struct {
 func NewTable(readTimeMs func() int64) *Table {
 	return &Table{
 		readTimeMs: readTimeMs, firstAttachments: map[ids.Identity]attachment{}, otherAttachments: map[ids.Identity][]attachment{}, feeds: map[ids.Router]*feed{},
-		refusals: map[Holder]Refusal{}, hosts: map[Host]int64{}, denials: map[string][]Refusal{}, certificateExpiriesMs: map[Holder]int64{},
+		refusals: map[Holder]Refusal{}, hosts: map[Host]int64{}, lastHosts: map[ids.Service]Host{},
+		denials: map[string][]Refusal{}, certificateExpiriesMs: map[Holder]int64{},
 		presentedRoots: map[Holder]PresentedRoot{},
 	}
 }

@@ -26,8 +26,10 @@ func (g *Gateway) ListHostTerminators(service ids.Service, host ids.Identity) []
 	return g.network.ListHostTerminators(new(g.ReadState()), service, host)
 }
 
-// CountBoundHosts is as in routing.Network.
-func (g *Gateway) CountBoundHosts(service ids.Service) int { return g.network.CountBoundHosts(service) }
+// ScanHostTerminators is as in routing.Network.
+func (g *Gateway) ScanHostTerminators(service ids.Service) iter.Seq[[]routing.TerminatorStatus] {
+	return g.network.ScanHostTerminators(new(g.ReadState()), service)
+}
 
 // ListTerminators returns the announced terminators in no particular order.
 func (g *Gateway) ListTerminators() []routing.TerminatorStatus {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -29,22 +30,37 @@ func (n *Network) selectHost(state *decision.State, id ids.Service, host string)
 }
 
 // ListHostTerminators is ListTerminators for one host of an addressable service.
-func (n *Network) ListHostTerminators(state *decision.State, id ids.Service, host ids.Identity) (statuses []TerminatorStatus) {
+func (n *Network) ListHostTerminators(state *decision.State, id ids.Service, host ids.Identity) []TerminatorStatus {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, shared := range n.findListeners(id)[listenerOwner{host: host}] {
+	return appendListenerStatuses(nil, state, n.findListeners(id)[listenerOwner{host: host}])
+}
+
+// ScanHostTerminators yields the result of ListHostTerminators for each host that a router has last reported a listener of,
+// also if that router has failed since. It holds the mutex for one host at a time, and reuses the slice.
+func (n *Network) ScanHostTerminators(state *decision.State, id ids.Service) iter.Seq[[]TerminatorStatus] {
+	return func(yield func([]TerminatorStatus) bool) {
+		var statuses []TerminatorStatus
+		n.mutex.Lock()
+		for _, listeners := range n.findListeners(id) {
+			statuses = appendListenerStatuses(statuses[:0], state, listeners)
+			n.mutex.Unlock()
+			if len(statuses) > 0 && !yield(statuses) {
+				return
+			}
+			n.mutex.Lock()
+		}
+		n.mutex.Unlock()
+	}
+}
+
+func appendListenerStatuses(statuses []TerminatorStatus, state *decision.State, listeners []*listener) []TerminatorStatus {
+	for _, shared := range listeners {
 		for _, announced := range shared.terminators {
 			statuses = announced.appendStatus(statuses, state, false)
 		}
 	}
 	return statuses
-}
-
-// CountBoundHosts counts the hosts that some router has last reported a listener of, also if that router has failed since.
-func (n *Network) CountBoundHosts(id ids.Service) int {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return len(n.findListeners(id))
 }
 
 // findListeners requires Network.mutex. It returns nil if the service has no state.

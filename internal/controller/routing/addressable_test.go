@@ -111,7 +111,7 @@ func BenchmarkMillionAddressableHosts(b *testing.B) {
 	for b.Loop() {
 		f.buildHostOffer(rand.Uint32N(f.hostCount))
 	}
-	b.ReportMetric(float64(heap)/float64(f.CountBoundHosts(ids.Service(testService))), "heap-B/host")
+	b.ReportMetric(float64(heap)/float64(len(f.findListeners(ids.Service(testService)))), "heap-B/host")
 	b.ReportMetric(float64(boundAt.Sub(startedAt).Nanoseconds())/float64(f.hostCount), "bind-ns/host")
 	b.ReportMetric(float64(collectionTime.Milliseconds()), "collect-ms")
 }

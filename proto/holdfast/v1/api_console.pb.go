@@ -2667,7 +2667,11 @@ type SearchRequest struct {
 	// The names are those of Kind, such as KIND_IDENTITY.
 	Offsets map[string]uint32 `protobuf:"bytes,3,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// If set, only objects with this one of SearchMatch.flags.
-	Flag          string `protobuf:"bytes,4,opt,name=flag,proto3" json:"flag,omitempty"`
+	Flag string `protobuf:"bytes,4,opt,name=flag,proto3" json:"flag,omitempty"`
+	// Asks for SearchResponse.presence in place of the groups.
+	RequestsPresence bool `protobuf:"varint,5,opt,name=requests_presence,json=requestsPresence,proto3" json:"requests_presence,omitempty"`
+	// What other controllers hear. It counts as online here too.
+	Presence      *SearchPresence `protobuf:"bytes,6,opt,name=presence,proto3" json:"presence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2730,18 +2734,97 @@ func (x *SearchRequest) GetFlag() string {
 	return ""
 }
 
-type SearchResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// Identities, services and routers, in that order.
-	Groups        []*SearchGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+func (x *SearchRequest) GetRequestsPresence() bool {
+	if x != nil {
+		return x.RequestsPresence
+	}
+	return false
+}
+
+func (x *SearchRequest) GetPresence() *SearchPresence {
+	if x != nil {
+		return x.Presence
+	}
+	return nil
+}
+
+// SearchPresence is what is online at the routers that a controller hears.
+type SearchPresence struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IdentityIds []uint32               `protobuf:"varint,1,rep,packed,name=identity_ids,json=identityIds,proto3" json:"identity_ids,omitempty"`
+	ServiceIds  []uint32               `protobuf:"varint,2,rep,packed,name=service_ids,json=serviceIds,proto3" json:"service_ids,omitempty"`
+	// RouterStatus.state, by ID.
+	RouterStates  map[uint32]string `protobuf:"bytes,3,rep,name=router_states,json=routerStates,proto3" json:"router_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *SearchPresence) Reset() {
+	*x = SearchPresence{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchPresence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchPresence) ProtoMessage() {}
+
+func (x *SearchPresence) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchPresence.ProtoReflect.Descriptor instead.
+func (*SearchPresence) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SearchPresence) GetIdentityIds() []uint32 {
+	if x != nil {
+		return x.IdentityIds
+	}
+	return nil
+}
+
+func (x *SearchPresence) GetServiceIds() []uint32 {
+	if x != nil {
+		return x.ServiceIds
+	}
+	return nil
+}
+
+func (x *SearchPresence) GetRouterStates() map[uint32]string {
+	if x != nil {
+		return x.RouterStates
+	}
+	return nil
+}
+
+type SearchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Identities, services and routers, in that order.
+	Groups []*SearchGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The routers that this controller hears.
+	HeardRouterIds []uint32        `protobuf:"varint,3,rep,packed,name=heard_router_ids,json=heardRouterIds,proto3" json:"heard_router_ids,omitempty"`
+	Presence       *SearchPresence `protobuf:"bytes,4,opt,name=presence,proto3" json:"presence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[29]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2836,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[29]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2849,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SearchResponse) GetIndex() uint64 {
@@ -2783,6 +2866,20 @@ func (x *SearchResponse) GetGroups() []*SearchGroup {
 	return nil
 }
 
+func (x *SearchResponse) GetHeardRouterIds() []uint32 {
+	if x != nil {
+		return x.HeardRouterIds
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetPresence() *SearchPresence {
+	if x != nil {
+		return x.Presence
+	}
+	return nil
+}
+
 type SearchGroup struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Kind       Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=holdfast.v1.Kind" json:"kind,omitempty"`
@@ -2795,7 +2892,7 @@ type SearchGroup struct {
 
 func (x *SearchGroup) Reset() {
 	*x = SearchGroup{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[30]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2904,7 @@ func (x *SearchGroup) String() string {
 func (*SearchGroup) ProtoMessage() {}
 
 func (x *SearchGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[30]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2917,7 @@ func (x *SearchGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchGroup.ProtoReflect.Descriptor instead.
 func (*SearchGroup) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SearchGroup) GetKind() Kind {
@@ -2856,7 +2953,7 @@ type SearchMatch struct {
 
 func (x *SearchMatch) Reset() {
 	*x = SearchMatch{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[31]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2965,7 @@ func (x *SearchMatch) String() string {
 func (*SearchMatch) ProtoMessage() {}
 
 func (x *SearchMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[31]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2978,7 @@ func (x *SearchMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchMatch.ProtoReflect.Descriptor instead.
 func (*SearchMatch) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SearchMatch) GetName() string {
@@ -3147,18 +3244,30 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\fcaller_count\x18\x05 \x01(\rR\vcallerCount\x12(\n" +
 	"\x10is_count_partial\x18\x06 \x01(\bR\x0eisCountPartial\x12D\n" +
 	"\x11spanning_circuits\x18\a \x03(\v2\x17.holdfast.v1.AuditEventR\x10spanningCircuits\x124\n" +
-	"\x16spanning_circuit_count\x18\b \x01(\rR\x14spanningCircuitCount\"\xd5\x01\n" +
+	"\x16spanning_circuit_count\x18\b \x01(\rR\x14spanningCircuitCount\"\xbb\x02\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12A\n" +
 	"\aoffsets\x18\x03 \x03(\v2'.holdfast.v1.SearchRequest.OffsetsEntryR\aoffsets\x12\x12\n" +
-	"\x04flag\x18\x04 \x01(\tR\x04flag\x1a:\n" +
+	"\x04flag\x18\x04 \x01(\tR\x04flag\x12+\n" +
+	"\x11requests_presence\x18\x05 \x01(\bR\x10requestsPresence\x127\n" +
+	"\bpresence\x18\x06 \x01(\v2\x1b.holdfast.v1.SearchPresenceR\bpresence\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"X\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe9\x01\n" +
+	"\x0eSearchPresence\x12!\n" +
+	"\fidentity_ids\x18\x01 \x03(\rR\videntityIds\x12\x1f\n" +
+	"\vservice_ids\x18\x02 \x03(\rR\n" +
+	"serviceIds\x12R\n" +
+	"\rrouter_states\x18\x03 \x03(\v2-.holdfast.v1.SearchPresence.RouterStatesEntryR\frouterStates\x1a?\n" +
+	"\x11RouterStatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbb\x01\n" +
 	"\x0eSearchResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\x06groups\x18\x02 \x03(\v2\x18.holdfast.v1.SearchGroupR\x06groups\"\x89\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x18.holdfast.v1.SearchGroupR\x06groups\x12(\n" +
+	"\x10heard_router_ids\x18\x03 \x03(\rR\x0eheardRouterIds\x127\n" +
+	"\bpresence\x18\x04 \x01(\v2\x1b.holdfast.v1.SearchPresenceR\bpresence\"\x89\x01\n" +
 	"\vSearchGroup\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x1f\n" +
 	"\vmatch_count\x18\x02 \x01(\rR\n" +
@@ -3215,7 +3324,7 @@ func file_holdfast_v1_api_console_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_api_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_holdfast_v1_api_console_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_holdfast_v1_api_console_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_holdfast_v1_api_console_proto_goTypes = []any{
 	(ConnectivityState)(0),          // 0: holdfast.v1.ConnectivityState
 	(RouterHealth)(0),               // 1: holdfast.v1.RouterHealth
@@ -3249,41 +3358,43 @@ var file_holdfast_v1_api_console_proto_goTypes = []any{
 	(*ListCallersRequest)(nil),      // 29: holdfast.v1.ListCallersRequest
 	(*ListCallersResponse)(nil),     // 30: holdfast.v1.ListCallersResponse
 	(*SearchRequest)(nil),           // 31: holdfast.v1.SearchRequest
-	(*SearchResponse)(nil),          // 32: holdfast.v1.SearchResponse
-	(*SearchGroup)(nil),             // 33: holdfast.v1.SearchGroup
-	(*SearchMatch)(nil),             // 34: holdfast.v1.SearchMatch
-	nil,                             // 35: holdfast.v1.GetHistoryRequest.AfterMsEntry
-	nil,                             // 36: holdfast.v1.GetNetworkRequest.OffsetsEntry
-	nil,                             // 37: holdfast.v1.DescribeIdentityRequest.OffsetsEntry
-	nil,                             // 38: holdfast.v1.DescribeServiceRequest.OffsetsEntry
-	nil,                             // 39: holdfast.v1.DescribeRouterRequest.OffsetsEntry
-	nil,                             // 40: holdfast.v1.SearchRequest.OffsetsEntry
-	(*Verdict)(nil),                 // 41: holdfast.v1.Verdict
-	(*LinkStatus)(nil),              // 42: holdfast.v1.LinkStatus
-	(*Identity)(nil),                // 43: holdfast.v1.Identity
-	(*ExplainResponse)(nil),         // 44: holdfast.v1.ExplainResponse
-	(*Service)(nil),                 // 45: holdfast.v1.Service
-	(*Policy)(nil),                  // 46: holdfast.v1.Policy
-	(*RouterStatus)(nil),            // 47: holdfast.v1.RouterStatus
-	(*DeviceStatus)(nil),            // 48: holdfast.v1.DeviceStatus
-	(*AuditEvent)(nil),              // 49: holdfast.v1.AuditEvent
-	(*AuditFilter)(nil),             // 50: holdfast.v1.AuditFilter
-	(Kind)(0),                       // 51: holdfast.v1.Kind
+	(*SearchPresence)(nil),          // 32: holdfast.v1.SearchPresence
+	(*SearchResponse)(nil),          // 33: holdfast.v1.SearchResponse
+	(*SearchGroup)(nil),             // 34: holdfast.v1.SearchGroup
+	(*SearchMatch)(nil),             // 35: holdfast.v1.SearchMatch
+	nil,                             // 36: holdfast.v1.GetHistoryRequest.AfterMsEntry
+	nil,                             // 37: holdfast.v1.GetNetworkRequest.OffsetsEntry
+	nil,                             // 38: holdfast.v1.DescribeIdentityRequest.OffsetsEntry
+	nil,                             // 39: holdfast.v1.DescribeServiceRequest.OffsetsEntry
+	nil,                             // 40: holdfast.v1.DescribeRouterRequest.OffsetsEntry
+	nil,                             // 41: holdfast.v1.SearchRequest.OffsetsEntry
+	nil,                             // 42: holdfast.v1.SearchPresence.RouterStatesEntry
+	(*Verdict)(nil),                 // 43: holdfast.v1.Verdict
+	(*LinkStatus)(nil),              // 44: holdfast.v1.LinkStatus
+	(*Identity)(nil),                // 45: holdfast.v1.Identity
+	(*ExplainResponse)(nil),         // 46: holdfast.v1.ExplainResponse
+	(*Service)(nil),                 // 47: holdfast.v1.Service
+	(*Policy)(nil),                  // 48: holdfast.v1.Policy
+	(*RouterStatus)(nil),            // 49: holdfast.v1.RouterStatus
+	(*DeviceStatus)(nil),            // 50: holdfast.v1.DeviceStatus
+	(*AuditEvent)(nil),              // 51: holdfast.v1.AuditEvent
+	(*AuditFilter)(nil),             // 52: holdfast.v1.AuditFilter
+	(Kind)(0),                       // 53: holdfast.v1.Kind
 }
 var file_holdfast_v1_api_console_proto_depIdxs = []int32{
-	35, // 0: holdfast.v1.GetHistoryRequest.after_ms:type_name -> holdfast.v1.GetHistoryRequest.AfterMsEntry
+	36, // 0: holdfast.v1.GetHistoryRequest.after_ms:type_name -> holdfast.v1.GetHistoryRequest.AfterMsEntry
 	5,  // 1: holdfast.v1.GetHistoryResponse.histories:type_name -> holdfast.v1.ControllerHistory
 	6,  // 2: holdfast.v1.ControllerHistory.samples:type_name -> holdfast.v1.HistorySample
 	7,  // 3: holdfast.v1.HistorySample.login:type_name -> holdfast.v1.OperationSample
 	7,  // 4: holdfast.v1.HistorySample.dial:type_name -> holdfast.v1.OperationSample
-	36, // 5: holdfast.v1.GetNetworkRequest.offsets:type_name -> holdfast.v1.GetNetworkRequest.OffsetsEntry
+	37, // 5: holdfast.v1.GetNetworkRequest.offsets:type_name -> holdfast.v1.GetNetworkRequest.OffsetsEntry
 	13, // 6: holdfast.v1.NetworkSummary.regions:type_name -> holdfast.v1.RegionSummary
 	14, // 7: holdfast.v1.NetworkSummary.links:type_name -> holdfast.v1.RegionLink
 	12, // 8: holdfast.v1.NetworkSummary.faulty_routers:type_name -> holdfast.v1.RouterSummary
 	15, // 9: holdfast.v1.NetworkSummary.offline_services:type_name -> holdfast.v1.OfflineService
 	11, // 10: holdfast.v1.NetworkSummary.connectivity:type_name -> holdfast.v1.Connectivity
-	41, // 11: holdfast.v1.NetworkSummary.verdict:type_name -> holdfast.v1.Verdict
-	42, // 12: holdfast.v1.NetworkSummary.slowest_link:type_name -> holdfast.v1.LinkStatus
+	43, // 11: holdfast.v1.NetworkSummary.verdict:type_name -> holdfast.v1.Verdict
+	44, // 12: holdfast.v1.NetworkSummary.slowest_link:type_name -> holdfast.v1.LinkStatus
 	15, // 13: holdfast.v1.NetworkSummary.degraded_services:type_name -> holdfast.v1.OfflineService
 	10, // 14: holdfast.v1.NetworkSummary.avoided_nodes:type_name -> holdfast.v1.AvoidedNode
 	0,  // 15: holdfast.v1.Connectivity.state:type_name -> holdfast.v1.ConnectivityState
@@ -3291,59 +3402,62 @@ var file_holdfast_v1_api_console_proto_depIdxs = []int32{
 	12, // 17: holdfast.v1.RegionSummary.transit_routers:type_name -> holdfast.v1.RouterSummary
 	16, // 18: holdfast.v1.OfflineService.hosts:type_name -> holdfast.v1.ServiceHost
 	2,  // 19: holdfast.v1.Grant.state:type_name -> holdfast.v1.ServiceState
-	37, // 20: holdfast.v1.DescribeIdentityRequest.offsets:type_name -> holdfast.v1.DescribeIdentityRequest.OffsetsEntry
-	43, // 21: holdfast.v1.IdentityDescription.identity:type_name -> holdfast.v1.Identity
-	44, // 22: holdfast.v1.IdentityDescription.explanation:type_name -> holdfast.v1.ExplainResponse
+	38, // 20: holdfast.v1.DescribeIdentityRequest.offsets:type_name -> holdfast.v1.DescribeIdentityRequest.OffsetsEntry
+	45, // 21: holdfast.v1.IdentityDescription.identity:type_name -> holdfast.v1.Identity
+	46, // 22: holdfast.v1.IdentityDescription.explanation:type_name -> holdfast.v1.ExplainResponse
 	17, // 23: holdfast.v1.IdentityDescription.dial_grants:type_name -> holdfast.v1.Grant
 	17, // 24: holdfast.v1.IdentityDescription.bind_grants:type_name -> holdfast.v1.Grant
-	38, // 25: holdfast.v1.DescribeServiceRequest.offsets:type_name -> holdfast.v1.DescribeServiceRequest.OffsetsEntry
-	45, // 26: holdfast.v1.ServiceDescription.service:type_name -> holdfast.v1.Service
+	39, // 25: holdfast.v1.DescribeServiceRequest.offsets:type_name -> holdfast.v1.DescribeServiceRequest.OffsetsEntry
+	47, // 26: holdfast.v1.ServiceDescription.service:type_name -> holdfast.v1.Service
 	2,  // 27: holdfast.v1.ServiceDescription.state:type_name -> holdfast.v1.ServiceState
 	16, // 28: holdfast.v1.ServiceDescription.hosts:type_name -> holdfast.v1.ServiceHost
-	46, // 29: holdfast.v1.ServiceDescription.policies:type_name -> holdfast.v1.Policy
-	41, // 30: holdfast.v1.ServiceDescription.verdict:type_name -> holdfast.v1.Verdict
-	39, // 31: holdfast.v1.DescribeRouterRequest.offsets:type_name -> holdfast.v1.DescribeRouterRequest.OffsetsEntry
-	47, // 32: holdfast.v1.RouterDescription.status:type_name -> holdfast.v1.RouterStatus
+	48, // 29: holdfast.v1.ServiceDescription.policies:type_name -> holdfast.v1.Policy
+	43, // 30: holdfast.v1.ServiceDescription.verdict:type_name -> holdfast.v1.Verdict
+	40, // 31: holdfast.v1.DescribeRouterRequest.offsets:type_name -> holdfast.v1.DescribeRouterRequest.OffsetsEntry
+	49, // 32: holdfast.v1.RouterDescription.status:type_name -> holdfast.v1.RouterStatus
 	12, // 33: holdfast.v1.RouterDescription.summary:type_name -> holdfast.v1.RouterSummary
-	42, // 34: holdfast.v1.RouterDescription.links:type_name -> holdfast.v1.LinkStatus
-	48, // 35: holdfast.v1.RouterDescription.devices:type_name -> holdfast.v1.DeviceStatus
+	44, // 34: holdfast.v1.RouterDescription.links:type_name -> holdfast.v1.LinkStatus
+	50, // 35: holdfast.v1.RouterDescription.devices:type_name -> holdfast.v1.DeviceStatus
 	17, // 36: holdfast.v1.RouterDescription.services:type_name -> holdfast.v1.Grant
-	41, // 37: holdfast.v1.RouterDescription.verdict:type_name -> holdfast.v1.Verdict
-	49, // 38: holdfast.v1.ListEventsResponse.events:type_name -> holdfast.v1.AuditEvent
-	49, // 39: holdfast.v1.ListEventsResponse.later_events:type_name -> holdfast.v1.AuditEvent
+	43, // 37: holdfast.v1.RouterDescription.verdict:type_name -> holdfast.v1.Verdict
+	51, // 38: holdfast.v1.ListEventsResponse.events:type_name -> holdfast.v1.AuditEvent
+	51, // 39: holdfast.v1.ListEventsResponse.later_events:type_name -> holdfast.v1.AuditEvent
 	27, // 40: holdfast.v1.GetLoadResponse.links:type_name -> holdfast.v1.LinkLoad
 	28, // 41: holdfast.v1.GetLoadResponse.services:type_name -> holdfast.v1.ServiceLoad
-	42, // 42: holdfast.v1.LinkLoad.link:type_name -> holdfast.v1.LinkStatus
-	50, // 43: holdfast.v1.ListCallersRequest.filter:type_name -> holdfast.v1.AuditFilter
-	49, // 44: holdfast.v1.ListCallersResponse.events:type_name -> holdfast.v1.AuditEvent
-	49, // 45: holdfast.v1.ListCallersResponse.spanning_circuits:type_name -> holdfast.v1.AuditEvent
-	40, // 46: holdfast.v1.SearchRequest.offsets:type_name -> holdfast.v1.SearchRequest.OffsetsEntry
-	33, // 47: holdfast.v1.SearchResponse.groups:type_name -> holdfast.v1.SearchGroup
-	51, // 48: holdfast.v1.SearchGroup.kind:type_name -> holdfast.v1.Kind
-	34, // 49: holdfast.v1.SearchGroup.matches:type_name -> holdfast.v1.SearchMatch
-	3,  // 50: holdfast.v1.ConsoleService.GetHistory:input_type -> holdfast.v1.GetHistoryRequest
-	8,  // 51: holdfast.v1.ConsoleService.GetNetwork:input_type -> holdfast.v1.GetNetworkRequest
-	31, // 52: holdfast.v1.ConsoleService.Search:input_type -> holdfast.v1.SearchRequest
-	18, // 53: holdfast.v1.ConsoleService.DescribeIdentity:input_type -> holdfast.v1.DescribeIdentityRequest
-	20, // 54: holdfast.v1.ConsoleService.DescribeService:input_type -> holdfast.v1.DescribeServiceRequest
-	22, // 55: holdfast.v1.ConsoleService.DescribeRouter:input_type -> holdfast.v1.DescribeRouterRequest
-	50, // 56: holdfast.v1.ConsoleService.ListEvents:input_type -> holdfast.v1.AuditFilter
-	29, // 57: holdfast.v1.ConsoleService.ListCallers:input_type -> holdfast.v1.ListCallersRequest
-	25, // 58: holdfast.v1.ConsoleService.GetLoad:input_type -> holdfast.v1.GetLoadRequest
-	4,  // 59: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
-	9,  // 60: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
-	32, // 61: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
-	19, // 62: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
-	21, // 63: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
-	23, // 64: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
-	24, // 65: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
-	30, // 66: holdfast.v1.ConsoleService.ListCallers:output_type -> holdfast.v1.ListCallersResponse
-	26, // 67: holdfast.v1.ConsoleService.GetLoad:output_type -> holdfast.v1.GetLoadResponse
-	59, // [59:68] is the sub-list for method output_type
-	50, // [50:59] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	44, // 42: holdfast.v1.LinkLoad.link:type_name -> holdfast.v1.LinkStatus
+	52, // 43: holdfast.v1.ListCallersRequest.filter:type_name -> holdfast.v1.AuditFilter
+	51, // 44: holdfast.v1.ListCallersResponse.events:type_name -> holdfast.v1.AuditEvent
+	51, // 45: holdfast.v1.ListCallersResponse.spanning_circuits:type_name -> holdfast.v1.AuditEvent
+	41, // 46: holdfast.v1.SearchRequest.offsets:type_name -> holdfast.v1.SearchRequest.OffsetsEntry
+	32, // 47: holdfast.v1.SearchRequest.presence:type_name -> holdfast.v1.SearchPresence
+	42, // 48: holdfast.v1.SearchPresence.router_states:type_name -> holdfast.v1.SearchPresence.RouterStatesEntry
+	34, // 49: holdfast.v1.SearchResponse.groups:type_name -> holdfast.v1.SearchGroup
+	32, // 50: holdfast.v1.SearchResponse.presence:type_name -> holdfast.v1.SearchPresence
+	53, // 51: holdfast.v1.SearchGroup.kind:type_name -> holdfast.v1.Kind
+	35, // 52: holdfast.v1.SearchGroup.matches:type_name -> holdfast.v1.SearchMatch
+	3,  // 53: holdfast.v1.ConsoleService.GetHistory:input_type -> holdfast.v1.GetHistoryRequest
+	8,  // 54: holdfast.v1.ConsoleService.GetNetwork:input_type -> holdfast.v1.GetNetworkRequest
+	31, // 55: holdfast.v1.ConsoleService.Search:input_type -> holdfast.v1.SearchRequest
+	18, // 56: holdfast.v1.ConsoleService.DescribeIdentity:input_type -> holdfast.v1.DescribeIdentityRequest
+	20, // 57: holdfast.v1.ConsoleService.DescribeService:input_type -> holdfast.v1.DescribeServiceRequest
+	22, // 58: holdfast.v1.ConsoleService.DescribeRouter:input_type -> holdfast.v1.DescribeRouterRequest
+	52, // 59: holdfast.v1.ConsoleService.ListEvents:input_type -> holdfast.v1.AuditFilter
+	29, // 60: holdfast.v1.ConsoleService.ListCallers:input_type -> holdfast.v1.ListCallersRequest
+	25, // 61: holdfast.v1.ConsoleService.GetLoad:input_type -> holdfast.v1.GetLoadRequest
+	4,  // 62: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
+	9,  // 63: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
+	33, // 64: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
+	19, // 65: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
+	21, // 66: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
+	23, // 67: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
+	24, // 68: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
+	30, // 69: holdfast.v1.ConsoleService.ListCallers:output_type -> holdfast.v1.ListCallersResponse
+	26, // 70: holdfast.v1.ConsoleService.GetLoad:output_type -> holdfast.v1.GetLoadResponse
+	62, // [62:71] is the sub-list for method output_type
+	53, // [53:62] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_console_proto_init() }
@@ -3361,7 +3475,7 @@ func file_holdfast_v1_api_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_console_proto_rawDesc), len(file_holdfast_v1_api_console_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
