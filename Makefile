@@ -55,9 +55,9 @@ test-all: build
 	HOLDFAST_BINARY="$(BIN)/holdfast" go run ./test/isolate -race -cores-per-test 4 -skip '^TestPromises$$' $(CLUSTER_PACKAGES)
 	HOLDFAST_BINARY="$(BIN)/holdfast" go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises
 
-# Upgrades and converts clusters of earlier releases, which it builds from the git history.
+# Upgrades and converts clusters of earlier releases, which it builds from the git history. SKIP is a pattern of tests to omit.
 test-upgrade: build
-	HOLDFAST_BINARY="$(BIN)/holdfast" test/upgrade/run
+	HOLDFAST_BINARY="$(BIN)/holdfast" test/upgrade/run '$(value SKIP)'
 
 # Runs the Windows executable. It needs the Debian packages wine, wine64 and binutils-mingw-w64-x86-64.
 test-wine:
