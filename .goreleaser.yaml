@@ -56,4 +56,4 @@ changelog:
 
 # The packages need no Git tag. A test keeps this equal to Number in internal/version.
 snapshot:
-  version_template: 0.5.0
+  version_template: 0.5.1

@@ -2,4 +2,4 @@
 package version
 
 // Number is the release that this source tree builds. .goreleaser.yaml and the Python package repeat it.
-const Number = "0.5.0"
+const Number = "0.5.1"
