@@ -22,7 +22,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Old data is converted once, offline, at one controller](offline-conversion.md)
 - [The log makes every check that depends on the state](checks-in-the-log.md)
 - [A candidate has its votes confirmed](confirmed-votes.md)
-- [One voter in each region](voter-placement.md)
+- [One voter in each region](voter-placement.md). **Superseded in part** by [voter-demotion](voter-demotion.md).
+- [When a voter without a standby is demoted](voter-demotion.md)
 
 ## Access and revocation
 
@@ -49,6 +50,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [What deciding at routers costs an ingress](cost-of-deciding-at-routers.md)
 - [Listeners follow the feed's rule](listener-records.md)
 - [Lists of services travel in signed pages and deltas](service-lists.md)
+- [A withdrawal is state](withdrawals-as-state.md)
 
 ## Circuits and their owners
 
@@ -101,7 +103,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [A stream's end needs proof, or its outcome is unknown](stream-outcomes.md)
 - [The ingress dates each close](dated-closes.md)
 - [What a host knows about UDP servers and ports](udp-evidence.md)
-- [One C library for other languages](other-languages.md)
+- [One C library for other languages](other-languages.md). **Superseded in part** by [end-of-a-stream-in-bindings](end-of-a-stream-in-bindings.md).
+- [Who ends a stream in the bindings](end-of-a-stream-in-bindings.md)
 - [Dialing one device by its identity](addressable-services.md)
 - [Streams that outlast sleep, and devices that stay quiet](sleep-and-battery.md)
 - [Renew a session across logins](session-renewal.md)
@@ -186,6 +189,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Routers enroll as a fleet](router-keys.md)
 - [Replicas in Kubernetes keep their own keys](kubernetes-replicas.md)
 - [A tunnel whose device belongs to its parent](tun-socket.md)
+- [Each UDP query gets the conntrack zone of its target](dns-conntrack-zones.md)
+- [The HTTP proxy reads messages itself](http-proxy.md)
 
 ## Simulation and testing
 
@@ -202,6 +207,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Checking the promises from outside](promise-check.md)
 - [Faults on separate machines](real-machine-faults.md)
 - [Two test targets, and one queue for the slow tests](test-targets.md)
+- [The tests of upgrade and conversion in CI](upgrade-tests-in-ci.md)
 - [A second review of changed tests](test-reviews.md)
 - [A review by reading, random input and fuzzing](code-review.md)
 - [What the code assumes about its libraries](library-assumptions.md)
