@@ -21,7 +21,8 @@ They have one cause: those types end an exchange with its response, and decide b
 
 - A half-close passes to the server. It used to cancel the request, lest an abandoned long poll hold a connection. The server now sees that EOF, as it does without a proxy.
 - A message that its sender cuts with EOF ends with EOF, and one that is cut in any other way with a reset.
-- An early response does not confirm the body. So a reset that follows one passes to the client, and the client's EOF waits for the server's.
+- No response confirms the body, because the proxy cannot see what the server has read. So a reset that follows one passes to the client, and the client's EOF waits for the server's.
+- A connection that the proxy no longer uses closes beside the next exchange, which waits neither for its server nor for the client.
 - A server's idle timeout can cross a request. `http.Transport` hid that by a repetition. The proxy now closes the client's connection, on which clients repeat an idempotent request themselves. A POST gets 502, so that no client repeats it.
 - After a final response to `Expect: 100-continue` the client's next bytes may be the body or a request, so that connection ends.
 - A response is acknowledged once the client's TCP has it, and no longer once the proxy has read it.

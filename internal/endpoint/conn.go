@@ -149,6 +149,13 @@ func (c *Conn) Acknowledge() {
 	c.stream.Acknowledge(c.driver.Now())
 }
 
+// RequestFlush is as in stream.Machine.
+func (c *Conn) RequestFlush() (isPending bool) {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	return c.stream.RequestFlush(c.driver.Now())
+}
+
 // Confirm completes the client's dial. The first Read or Write implies it.
 func (c *Conn) Confirm() error { return c.applyChange(c.stream.Confirm) }
 

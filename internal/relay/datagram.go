@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"sync"
 
@@ -30,7 +29,7 @@ func WatchDatagrams(conn net.Conn, handler DatagramHandler) {
 			handler.Handle(payload)
 		case isSocket && isTransientICMPError(err):
 			clearErrorQueue(conn)
-		case errors.Is(err, io.EOF), errors.Is(err, net.ErrClosed):
+		case IsEOF(err), errors.Is(err, net.ErrClosed):
 			return handler.HandleError(nil)
 		default:
 			return handler.HandleError(err)

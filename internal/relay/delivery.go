@@ -31,6 +31,22 @@ func (e *endpoint) awaitDelivery() {
 	}
 }
 
+// flushBeforeReset waits up to drainTimeout until the peer of an overlay connection has its data, such as a server's refusal.
+// A reset overtakes the data that waits behind other streams, and discards it.
+func flushBeforeReset(conn net.Conn) {
+	output, isOverlay := conn.(interface{ RequestFlush() (isPending bool) })
+	if !isOverlay {
+		return
+	}
+	deadline := time.Now().Add(drainTimeout)
+	pollDelivery(func() deliveryState {
+		if output.RequestFlush() && time.Now().Before(deadline) {
+			return deliveryPending
+		}
+		return deliveryUnknown
+	})
+}
+
 // pollDelivery returns the first result of getState that is not deliveryPending.
 func pollDelivery(getState func() deliveryState) deliveryState {
 	for interval := minDeliveryPollInterval; ; interval = min(2*interval, watchDelay) {

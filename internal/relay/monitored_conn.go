@@ -64,12 +64,19 @@ func (c *MonitoredConn) CloseWrite() error {
 }
 
 // AwaitDelivery reports whether the peer has acknowledged all written data. It blocks while the peer may still do so.
+// It may run concurrently with Write, whose data it then includes.
 func (c *MonitoredConn) AwaitDelivery() bool {
-	if state := c.state.getDeliveryState(); state != deliveryPending {
+	if state := c.getDeliveryState(); state != deliveryPending {
 		return state == deliveryProven
 	}
 	setMaxBackoff(c.Conn, KeepAlive.Interval)
-	return pollDelivery(c.state.getDeliveryState) == deliveryProven
+	return pollDelivery(c.getDeliveryState) == deliveryProven
+}
+
+func (c *MonitoredConn) getDeliveryState() deliveryState {
+	c.state.writeMutex.Lock()
+	defer c.state.writeMutex.Unlock()
+	return c.state.getDeliveryState()
 }
 
 // StartMonitor finds the failures that a relay between c and other misses while it is blocked: the peer of c has vanished or

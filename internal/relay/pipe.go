@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
@@ -115,6 +116,9 @@ func watchLater(watch func(stopped <-chan struct{})) (stop func()) {
 		}
 	}
 }
+
+// IsEOF reports whether err is the clean end of a connection's input. A stream's reset may wrap the EOF of a router's connection.
+func IsEOF(err error) bool { return errors.Is(err, io.EOF) && !errors.Is(err, stream.ErrReset) }
 
 // Abort closes conn so that its peer reads an error instead of EOF. A socket that is complete in both directions keeps its queue.
 func Abort(conn net.Conn) {
@@ -237,7 +241,7 @@ func (e *endpoint) copyInput(data []byte, err error) (isDone bool) {
 			return true
 		}
 	}
-	if errors.Is(err, io.EOF) {
+	if IsEOF(err) {
 		if err = e.checkEOF(); err == nil {
 			e.input.buffer.release()
 			e.recordEOF()
@@ -248,6 +252,9 @@ func (e *endpoint) copyInput(data []byte, err error) (isDone bool) {
 		}
 	}
 	if e.copyError = err; err != nil {
+		if !errors.Is(err, net.ErrClosed) {
+			flushBeforeReset(destination.conn)
+		}
 		Abort(destination.conn)
 		if !e.isClosed.Load() {
 			Abort(e.conn)

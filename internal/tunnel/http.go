@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/relay"
@@ -39,7 +40,8 @@ func ServeHTTP(ctx context.Context, listener net.Listener, getTable TableFunc, d
 		client := relay.NewMonitoredConn(incoming)
 		session := &httpSession{
 			ctx: ctx, client: client, requests: messageSource{Reader: bufio.NewReader(client)},
-			touch: touch, getTable: getTable, dial: dial, logger: logger,
+			released: releasedServers{slots: make(chan struct{}, maxReleasedServers), uploadLost: make(chan struct{}, 1)},
+			touch:    touch, getTable: getTable, dial: dial, logger: logger,
 		}
 		return session.serve()
 	})
@@ -56,6 +58,8 @@ const (
 	// actionDrainAndClose also discards the client's input for up to requestTimeout, so that no write fails before it has read a refusal.
 	actionDrainAndClose
 	actionAbort
+	// actionDeliverAndAbort sends the reset once the client has the output.
+	actionDeliverAndAbort
 	// actionJoin leaves both connections to a pipe.
 	actionJoin
 )
@@ -67,6 +71,7 @@ type httpSession struct {
 	requests messageSource
 	// server is the connection of the last request, or nil.
 	server   *serverConn
+	released releasedServers
 	touch    func()
 	getTable TableFunc
 	dial     DialFunc
@@ -80,8 +85,8 @@ type serverConn struct {
 	responses messageSource
 	// isReused is set once it has carried a complete exchange.
 	isReused bool
-	// hasAnsweredEarly is set if its last response preceded the request's end, and so does not confirm that body.
-	hasAnsweredEarly bool
+	// hasUnconfirmedBody is set if its last request had a body. A response does not show that the server has read that.
+	hasUnconfirmedBody bool
 }
 
 // closeOutput reports whether the server will read EOF. It may be repeated.
@@ -90,9 +95,9 @@ func (c *serverConn) closeOutput() bool {
 	return canHalfClose && halfCloser.CloseWrite() == nil
 }
 
-// mayHaveLostUpload reports whether the connection has failed since an early response. It requires that the watch has ended.
+// mayHaveLostUpload reports whether the connection has failed with an unconfirmed body. It requires that the watch has ended.
 func (c *serverConn) mayHaveLostUpload() bool {
-	return c.hasAnsweredEarly && c.responses.watchError != nil && !isEOF(c.responses.watchError)
+	return c.hasUnconfirmedBody && c.responses.watchError != nil && !relay.IsEOF(c.responses.watchError)
 }
 
 // serve has the result of a connectFunc.
@@ -104,50 +109,51 @@ func (s *httpSession) serve() net.Conn {
 		action = s.serveRequest()
 	}
 	if action == actionJoin {
+		s.released.deliveries.Wait()
 		return s.server.conn
 	}
-	if action == actionClose && s.server != nil && s.server.hasAnsweredEarly {
-		action = s.awaitServerEnd()
-	}
-	if action != actionAbort {
-		_ = s.client.CloseWrite()
-	}
-	s.releaseServer()
-	switch action {
-	case actionAbort:
-		relay.Abort(s.client.Conn)
-	case actionDrainAndClose:
-		_ = s.client.SetReadDeadline(time.Now().Add(requestTimeout))
-		_ = s.requests.awaitWatch()
-		_, _ = io.Copy(io.Discard, s.client)
-	}
-	// A closed socket answers input with RST, and drops its queue.
-	s.client.AwaitDelivery()
-	s.client.Close()
-	_ = s.requests.awaitWatch()
+	s.closeClient(action)
 	return nil
 }
 
-// awaitServerEnd withholds the client's EOF until the server has ended too.
-func (s *httpSession) awaitServerEnd() sessionAction {
-	s.server.closeOutput()
-	select {
-	case <-s.server.responses.watchEnded:
-		if !s.server.mayHaveLostUpload() {
-			return actionClose
-		}
-	case <-s.ctx.Done():
-	case <-time.After(httpIdleTimeout):
+// closeClient discards the client's input meanwhile, because a client may read only after it has written its next request.
+func (s *httpSession) closeClient(action sessionAction) {
+	var discarder sync.WaitGroup
+	discarder.Go(func() {
+		_ = s.requests.awaitWatch()
+		_, _ = io.Copy(io.Discard, s.client)
+	})
+	defer discarder.Wait()
+	defer s.client.Close()
+	s.releaseServer()
+	if action == actionClose && !s.released.awaitUploads() {
+		action = actionDeliverAndAbort
 	}
-	return actionAbort
+	if action == actionClose || action == actionDrainAndClose {
+		_ = s.client.CloseWrite()
+	}
+	if action != actionAbort {
+		// A closed socket answers input with RST, and drops its queue.
+		s.client.AwaitDelivery()
+	}
+	s.released.deliveries.Wait()
+	switch action {
+	case actionAbort, actionDeliverAndAbort:
+		relay.Abort(s.client.Conn)
+	case actionDrainAndClose:
+		_ = s.client.SetReadDeadline(time.Now().Add(requestTimeout))
+		discarder.Wait()
+	}
 }
 
 func (s *httpSession) serveRequest() sessionAction {
 	request, err := s.awaitRequest()
 	if _, isMalformed := errors.AsType[statusError](err); isMalformed {
 		return s.refuseAndClose(err)
-	} else if isEOF(err) {
+	} else if relay.IsEOF(err) {
 		return actionClose
+	} else if errors.Is(err, errUploadInterrupted) {
+		return actionDeliverAndAbort
 	} else if err != nil {
 		return actionAbort
 	}
@@ -166,16 +172,22 @@ func (s *httpSession) serveRequest() sessionAction {
 }
 
 // awaitRequest meanwhile releases a server that ends its connection, or that has been idle for httpIdleTimeout.
+// It returns errUploadInterrupted if any server has reset its connection with an unconfirmed body.
 func (s *httpSession) awaitRequest() (*httpRequest, error) {
-	if s.server != nil {
+	for isWaiting := true; isWaiting; {
+		var serverEnded <-chan struct{}
+		var idleTimeout <-chan time.Time
+		if s.server != nil {
+			serverEnded, idleTimeout = s.server.responses.watchEnded, time.After(httpIdleTimeout)
+		}
 		select {
 		case <-s.requests.watchEnded:
-		case <-s.server.responses.watchEnded:
-			if s.server.mayHaveLostUpload() {
-				return nil, s.server.responses.watchError
-			}
+			isWaiting = false
+		case <-s.released.uploadLost:
+			return nil, errUploadInterrupted
+		case <-serverEnded:
 			s.releaseServer()
-		case <-time.After(httpIdleTimeout):
+		case <-idleTimeout:
 			s.releaseServer()
 		}
 	}
@@ -187,17 +199,12 @@ func (s *httpSession) awaitRequest() (*httpRequest, error) {
 	return readRequest(s.requests.Reader)
 }
 
-// releaseServer closes the server's connection between two exchanges. It acknowledges the responses once the client has them.
+// releaseServer gives up the server's connection between two exchanges.
 func (s *httpSession) releaseServer() {
-	if s.server == nil {
-		return
+	if s.server != nil {
+		s.released.startRelease(s.ctx, s.server, s.client)
+		s.server = nil
 	}
-	if relayed, isRelayed := s.server.conn.(interface{ Acknowledge() }); isRelayed && s.client.AwaitDelivery() {
-		relayed.Acknowledge()
-	}
-	relay.SetResetOnClose(s.server.conn, false)
-	s.server.conn.Close()
-	s.server = nil
 }
 
 // connectServer keeps the previous connection if that leads to hostPort, and its server has sent nothing since its response.

@@ -2,11 +2,12 @@ package tunnel
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"math"
 	"strconv"
 	"strings"
+
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
 // bodySize is a count of bytes, sizeChunked or sizeUntilEOF.
@@ -46,7 +47,7 @@ func copyBody(destination *bufio.Writer, source *bufio.Reader, size bodySize) er
 func decodeChunks(destination *bufio.Writer, source *bufio.Reader) error {
 	copier := bodyCopier{source: source, destination: destination, framing: io.Discard.(io.StringWriter)}
 	err := copier.copyChunks()
-	if isEOF(err) {
+	if relay.IsEOF(err) {
 		// That recipient would take an EOF for the body's end.
 		return io.ErrUnexpectedEOF
 	}
@@ -187,5 +188,3 @@ func (s *messageSource) awaitWatch() error {
 	<-s.watchEnded
 	return s.watchError
 }
-
-func isEOF(err error) bool { return errors.Is(err, io.EOF) }

@@ -72,6 +72,8 @@ func runExchange(session *httpSession, request *httpRequest, header string) sess
 	switch {
 	case err != nil:
 		return x.reportMissingResponse(err)
+	case response.status == http.StatusSwitchingProtocols && request.bodySize != 0:
+		return x.relayUpgradedStreams(response)
 	case response.status == http.StatusSwitchingProtocols:
 		return x.switchProtocols(response)
 	}
@@ -100,7 +102,7 @@ func (x *httpExchange) relayRequest(header string) error {
 	_, _ = output.WriteString(header)
 	err := copyBody(output, source, x.request.bodySize)
 	x.isRequestRead.Store(err == nil)
-	if err == nil || isEOF(err) {
+	if err == nil || relay.IsEOF(err) {
 		_ = output.Flush()
 	} else {
 		x.cancel(err)
@@ -112,8 +114,13 @@ func (x *httpExchange) relayRequest(header string) error {
 	} else if err == nil {
 		err = awaitMessage(source)
 	}
+	return x.relayInputEnd(err)
+}
+
+// relayInputEnd tells the server of err, which has ended the client's input unless it is nil, and returns it.
+func (x *httpExchange) relayInputEnd(err error) error {
 	switch {
-	case isEOF(err):
+	case relay.IsEOF(err):
 		// Only the server can tell whether a half-close abandons the request.
 		x.isEOFRelayed.Store(x.server.closeOutput())
 	case err != nil && !errors.Is(err, os.ErrDeadlineExceeded) && !x.isResponseComplete.Load():
@@ -174,7 +181,7 @@ func (x *httpExchange) reportMissingResponse(cause error) sessionAction {
 	}
 	if endError := x.server.responses.watchError; endError != nil && x.server.isReused && x.request.isIdempotent() {
 		// The server's idle timeout may have crossed the request. A client repeats it by its own rules if its connection ends too.
-		if isEOF(endError) {
+		if relay.IsEOF(endError) {
 			return actionDrainAndClose
 		}
 		return actionAbort
@@ -193,7 +200,25 @@ func (x *httpExchange) reportMissingResponse(cause error) sessionAction {
 	return actionContinue
 }
 
-// switchProtocols joins the connections once the request's body has ended.
+// relayUpgradedStreams is switchProtocols for a request with a body. A pipe can take over only while neither direction
+// is blocked, and the upload may depend on the download. So the exchange itself relays both until their EOF.
+func (x *httpExchange) relayUpgradedStreams(response *httpResponse) sessionAction {
+	requests := &x.session.requests
+	requestEnded := requests.watchEnded
+	requests.startWatch(func() error {
+		if <-requestEnded; requests.watchError != nil {
+			return requests.watchError
+		}
+		return x.relayInputEnd(copyBody(bufio.NewWriter(x.toServer), requests.Reader, sizeUntilEOF))
+	})
+	output := bufio.NewWriter(x.toClient)
+	_, _ = output.WriteString(response.encode(response.fields))
+	err := copyBody(output, x.server.responses.Reader, sizeUntilEOF)
+	_ = output.Flush()
+	return x.finishExchange(err, requests.watchEnded, true)
+}
+
+// switchProtocols joins the connections of a request with no body.
 func (x *httpExchange) switchProtocols(response *httpResponse) sessionAction {
 	client := x.session.client
 	_, _ = x.toClient.Write(append([]byte(response.encode(response.fields)), peekBuffered(x.server.responses.Reader)...))
@@ -209,12 +234,26 @@ func (x *httpExchange) switchProtocols(response *httpResponse) sessionAction {
 
 func (x *httpExchange) relayResponse(response *httpResponse) sessionAction {
 	keepsServer := x.request.isPersistent() && response.isPersistent() && response.bodySize != sizeUntilEOF
-	// A client that is still sending must learn that the server closes.
-	outlivesServer := x.request.isPersistent() && response.bodySize != sizeUntilEOF && x.isRequestRead.Load()
+	// A client that has sent a body must learn how the server closes.
+	outlivesServer := x.request.isPersistent() && response.bodySize != sizeUntilEOF && x.request.bodySize == 0
 	keepsClient := (keepsServer || outlivesServer) && !x.mayOmitBody() && !x.mustDecode(response)
-	x.server.hasAnsweredEarly = !x.isRequestRead.Load()
+	x.server.hasUnconfirmedBody = x.request.bodySize != 0
 	err := x.copyResponse(response, keepsClient)
-	if err != nil && !isEOF(err) {
+	switch action := x.finishExchange(err, x.uploadEnded, relay.IsEOF(err) || x.mustDecode(response)); {
+	case action != actionContinue:
+		return action
+	case !keepsClient || !x.isRequestRead.Load():
+		return actionClose
+	case !keepsServer:
+		x.session.releaseServer()
+	}
+	x.server.isReused = true
+	return actionContinue
+}
+
+// finishExchange follows the download, whose copyBody has returned downloadError. The other parameters are those of awaitUpload.
+func (x *httpExchange) finishExchange(downloadError error, uploadEnded <-chan struct{}, hasServerEnded bool) sessionAction {
+	if downloadError != nil && !relay.IsEOF(downloadError) {
 		return x.abort()
 	}
 	if isClosed(x.toClient.failed) {
@@ -222,20 +261,17 @@ func (x *httpExchange) relayResponse(response *httpResponse) sessionAction {
 		return x.abort()
 	}
 	x.server.responses.watchForMessage()
-	hasServerEnded, err := x.awaitUpload(isEOF(err) || x.mustDecode(response))
+	hasServerEnded, err := x.awaitUpload(uploadEnded, hasServerEnded)
 	switch {
 	case x.ctx.Err() != nil:
 		return x.abort()
 	case err != nil:
 		// The response is complete, and the request is not.
-		x.session.client.AwaitDelivery()
-		return x.abort()
-	case hasServerEnded || !keepsClient || !x.isRequestRead.Load():
+		x.abort()
+		return actionDeliverAndAbort
+	case hasServerEnded:
 		return actionClose
-	case !keepsServer:
-		x.session.releaseServer()
 	}
-	x.server.isReused = true
 	return actionContinue
 }
 
@@ -263,9 +299,9 @@ func (x *httpExchange) copyResponse(response *httpResponse, keepsClient bool) (e
 // errUploadInterrupted says that the server has stopped receiving before the end of the request.
 var errUploadInterrupted = errors.New("the server's connection ended during the upload")
 
-// awaitUpload follows the response, which hasServerEnded says ends with an EOF. Until the request has ended too,
+// awaitUpload follows the response, which hasServerEnded says ends with an EOF. Until uploadEnded is closed,
 // the end of the server's output passes to the client. It returns whether an EOF has.
-func (x *httpExchange) awaitUpload(hasServerEnded bool) (isClientHalfClosed bool, err error) {
+func (x *httpExchange) awaitUpload(uploadEnded <-chan struct{}, hasServerEnded bool) (isClientHalfClosed bool, err error) {
 	responses := &x.server.responses
 	serverEnded := responses.watchEnded
 	for {
@@ -278,13 +314,13 @@ func (x *httpExchange) awaitUpload(hasServerEnded bool) (isClientHalfClosed bool
 			serverEnded = nil
 		}
 		select {
-		case <-x.uploadEnded:
+		case <-uploadEnded:
 			if !isClosed(x.toServer.failed) {
 				return hasServerEnded, nil
 			}
 		case <-x.toServer.failed:
 		case <-serverEnded:
-			if hasServerEnded = isEOF(responses.watchError); hasServerEnded {
+			if hasServerEnded = relay.IsEOF(responses.watchError); hasServerEnded {
 				continue
 			} else if responses.watchError == nil {
 				// No request has asked for this data.

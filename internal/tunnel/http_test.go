@@ -25,11 +25,20 @@ func dialHTTPProxy(t *testing.T, targets map[string]net.Addr) net.Conn {
 }
 
 func dialHTTPProxyOn(t *testing.T, listener net.Listener, targets map[string]net.Addr) net.Conn {
+	return dialWrappingHTTPProxy(t, listener, targets, func(conn *net.TCPConn) net.Conn { return conn })
+}
+
+// dialWrappingHTTPProxy passes each connection to a service through wrapConn.
+func dialWrappingHTTPProxy(t *testing.T, listener net.Listener, targets map[string]net.Addr, wrapConn func(*net.TCPConn) net.Conn) net.Conn {
 	table := address.NewTable([]address.Service{{Name: "printers", Ranges: mustSucceed(address.ParseRanges([]string{"10.20.0.0/24"}, []string{"tcp/80"}))}})
 	getTable := func(context.Context, bool) (*address.Table, error) { return table, nil }
 	dial := func(_ context.Context, _ string, route address.Route) (net.Conn, error) {
 		if target := targets[route.Service]; target != nil {
-			return net.Dial("tcp", target.String())
+			conn, err := net.DialTCP("tcp", nil, target.(*net.TCPAddr))
+			if err != nil {
+				return nil, err
+			}
+			return wrapConn(conn), nil
 		} else if route.Service == "erp" {
 			return nil, apierror.PermissionDenied
 		}
