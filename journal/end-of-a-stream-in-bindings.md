@@ -13,7 +13,7 @@ EOF promises a peer that the application has finished. The bindings also gave it
 | The data, and then a reset, always | Safe, but a script that sends a label and ends without `close` would get a reset. |
 | **The same, except for what only the main thread wrote, once the main program has returned** | That program has finished by any reading. Another thread may be between two writes, and `sys.exit(0)` may come from a signal handler. |
 
-Python tells a return from an exception by the last instruction of the main thread's outermost frame, because `atexit` sees no exit status. Java asks whether the main thread has ended, and the library checks for status 0.
+Python tells a return from an exception by the last instruction of the main thread's outermost frame, because `atexit` sees no exit status. Java asks whether the main thread has ended without calling its exception handler, and the library checks for status 0.
 
 A connection that Python's collector finds is reset with a warning. Its finalizer cannot tell a function that returned from one that raised. This changes programs that relied on the collector for their EOF.
 

@@ -89,14 +89,32 @@ func runBindingScenario(t *testing.T, listener net.Listener, command []string, s
 	return scenarioOutcome{data: data, readError: errors.Join(err, readError)}
 }
 
-// compareWithSocket runs each scenario of command over TCP and over the binding.
-func compareWithSocket(t *testing.T, command []string, scenarios map[string]scenarioEnd) {
+// listenForScenarios returns the listener of the scenarios' service, and the identity file that may dial it.
+func listenForScenarios(t *testing.T) (listener net.Listener, identityPath string) {
 	c := startDevCluster(t)
 	server, err := sdk.Open(t.Context(), c.resolveIdentity("server"))
 	requireNoError(t, err)
-	defer server.Close()
-	listener, err := server.Listen(t.Context(), "wms")
+	t.Cleanup(func() { _ = server.Close() })
+	listener, err = server.Listen(t.Context(), "wms")
 	requireNoError(t, err)
+	return listener, c.resolveIdentity("scanner")
+}
+
+func installPythonScenarios(t *testing.T) []string {
+	return append(installPython(t), "-W", "ignore::DeprecationWarning", resolveSource(t, "testdata/bindings/run_scenario.py"))
+}
+
+func installJavaScenarios(t *testing.T) []string {
+	java, classes := installJava(t), t.TempDir()
+	classPath := &java[len(java)-1]
+	requireCommand(t, "javac", "-cp", *classPath, "-d", classes, "testdata/bindings/RunScenario.java")
+	*classPath += ":" + classes
+	return append(java, "RunScenario")
+}
+
+// compareWithSocket runs each scenario of command over TCP and over the binding.
+func compareWithSocket(t *testing.T, command []string, scenarios map[string]scenarioEnd) {
+	listener, identityPath := listenForScenarios(t)
 	socketListener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	defer socketListener.Close()
@@ -106,7 +124,7 @@ func compareWithSocket(t *testing.T, command []string, scenarios map[string]scen
 			if expected.readError != nil || !bytes.Equal(expected.data, formatScenarioRecords()) {
 				t.Fatalf("a socket gave size=%d error=%v, expected every record and EOF\n%s", len(expected.data), expected.readError, expected.stderr)
 			}
-			actual := runBindingScenario(t, listener, command, scenario, c.resolveIdentity("scanner"))
+			actual := runBindingScenario(t, listener, command, scenario, identityPath)
 			if !bytes.Equal(actual.data, expected.data) || actual.exitState != expected.exitState {
 				t.Errorf("seed=%d gave size=%d and %q, and a socket size=%d and %q", scenarioSeed, len(actual.data), actual.exitState, len(expected.data), expected.exitState)
 			}
@@ -125,43 +143,67 @@ func compareWithSocket(t *testing.T, command []string, scenarios map[string]scen
 
 func TestBindingForPythonMatchesSocket(t *testing.T) {
 	requirePackages(t)
-	compareWithSocket(t, append(installPython(t), "-W", "ignore::DeprecationWarning", resolveSource(t, "testdata/bindings/run_scenario.py")), map[string]scenarioEnd{
-		"echo_recv_with_signals":           endsWithEOF,
-		"echo_readline_with_signals":       endsWithEOF,
-		"echo_readline_with_timeouts":      endsWithEOF,
-		"refuse_text_after_timeout":        endsWithEOF,
-		"send_with_signals":                endsWithEOF,
-		"flush_with_signals":               endsWithEOF,
-		"stop_reader_by_shutdown":          endsWithEOF,
-		"refuse_pickle":                    endsWithEOF,
-		"close_in_forked_worker":           endsWithEOF,
-		"close_before_os_exit":             endsWithEOF,
-		"close_before_interrupt":           endsWithEOF,
-		"fork_in_mid_stream":               endsWithEOF,
-		"write_in_atexit":                  endsWithEOF,
-		"close_client_with_unflushed_file": endsWithEOF,
-		"raise_in_with":                    endsWithReset,
-		"raise_uncaught":                   endsWithReportedReset,
-		"exit_in_signal_handler":           endsWithReportedReset,
-		"crash_in_thread":                  endsWithReportedReset,
-		"exit_beside_daemon_writer":        endsWithReportedReset,
+	compareWithSocket(t, installPythonScenarios(t), map[string]scenarioEnd{
+		"echo_recv_with_signals":                  endsWithEOF,
+		"echo_readline_with_signals":              endsWithEOF,
+		"echo_readline_with_timeouts":             endsWithEOF,
+		"refuse_text_after_timeout":               endsWithEOF,
+		"send_with_signals":                       endsWithEOF,
+		"flush_with_signals":                      endsWithEOF,
+		"stop_reader_by_shutdown":                 endsWithEOF,
+		"refuse_pickle":                           endsWithEOF,
+		"close_in_forked_worker":                  endsWithEOF,
+		"close_before_os_exit":                    endsWithEOF,
+		"close_before_interrupt":                  endsWithEOF,
+		"fork_in_mid_stream":                      endsWithEOF,
+		"write_in_atexit":                         endsWithEOF,
+		"close_client_with_unflushed_file":        endsWithEOF,
+		"close_client_with_file_of_worker":        endsWithEOF,
+		"write_in_finalizer":                      endsWithEOF,
+		"return_with_text_in_wrapper":             endsWithEOF,
+		"exit_after_close_before_files":           endsWithEOF,
+		"exit_in_client_after_close_before_files": endsWithEOF,
+		"collect_after_close_before_reader":       endsWithEOF,
+		"exit_after_write_that_follows_close":     endsWithReportedReset,
+		"exit_during_join_of_threads":             endsWithReportedReset,
+		"close_generator_in_with":                 endsWithReportedReset,
+		"raise_in_with":                           endsWithReset,
+		"raise_uncaught":                          endsWithReportedReset,
+		"exit_in_signal_handler":                  endsWithReportedReset,
+		"crash_in_thread":                         endsWithReportedReset,
+		"exit_beside_daemon_writer":               endsWithReportedReset,
 	})
 }
 
 func TestBindingForJavaMatchesSocket(t *testing.T) {
 	requirePackages(t)
-	java, classes := installJava(t), t.TempDir()
-	classPath := &java[len(java)-1]
-	requireCommand(t, "javac", "-cp", *classPath, "-d", classes, "testdata/bindings/RunScenario.java")
-	*classPath += ":" + classes
-	compareWithSocket(t, append(java, "RunScenario"), map[string]scenarioEnd{
-		"echo_when_available":     endsWithEOF,
-		"stop_reader_by_shutdown": endsWithEOF,
-		"finish_in_shutdown_hook": endsWithEOF,
-		"return_without_close":    endsWithEOF,
-		"raise_uncaught":          endsWithReportedReset,
-		"terminate_in_mid_stream": endsWithReportedReset,
+	compareWithSocket(t, installJavaScenarios(t), map[string]scenarioEnd{
+		"echo_when_available":          endsWithEOF,
+		"stop_reader_by_shutdown":      endsWithEOF,
+		"finish_in_shutdown_hook":      endsWithEOF,
+		"return_without_close":         endsWithEOF,
+		"raise_uncaught":               endsWithReportedReset,
+		"return_before_exit_of_worker": endsWithEOF,
+		"raise_before_exit_of_worker":  endsWithReportedReset,
+		"terminate_in_mid_stream":      endsWithReportedReset,
 	})
+}
+
+func TestBindingKnownIssueExitGivesEOFToUnfinishedStream(t *testing.T) {
+	requirePackages(t)
+	listener, identityPath := listenForScenarios(t)
+	for scenario, install := range map[string]func(*testing.T) []string{
+		"return_with_wrapper_beside_daemon": installPythonScenarios,
+		"raise_with_replaced_handler":       installJavaScenarios,
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			outcome := runBindingScenario(t, listener, install(t), scenario, identityPath)
+			if outcome.readError != nil || len(outcome.data) == len(formatScenarioRecords()) {
+				t.Fatalf("the known issue no longer shows: size=%d error=%v\n%s", len(outcome.data), outcome.readError, outcome.stderr)
+			}
+			t.Skip("expected failure: the peer reads a part of the stream and EOF, as from a socket")
+		})
+	}
 }
 
 func TestBindingForCMatchesSocket(t *testing.T) {

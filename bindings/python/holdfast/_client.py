@@ -9,7 +9,7 @@ from types import TracebackType
 
 from . import _library
 from ._cancellation import Cancellation, call_once
-from ._connection import Buffer, Connection, Listener, abandon_handle, prepare_connections_for_close
+from ._connection import SILENT_EXCEPTIONS, Buffer, Connection, Listener, abandon_handle, close_complete_connections, prepare_connections_for_close
 from ._library import encode_text
 
 _DEFAULT_TIMEOUT = 30.0
@@ -110,5 +110,8 @@ class Client(_library.HandleOwner):
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
         """After an exception, the peers of the open connections read a reset in place of the end of the stream."""
         if error is not None:
-            abandon_handle(self._handle, is_reported=isinstance(error, SystemExit))
+            try:
+                close_complete_connections(self, _DEFAULT_TIMEOUT)
+            finally:
+                abandon_handle(self._handle, is_reported=isinstance(error, SILENT_EXCEPTIONS))
         self.close()

@@ -6,6 +6,7 @@ import atexit
 import contextlib
 import ctypes
 import socket
+import sys
 import threading
 import warnings
 import weakref
@@ -17,7 +18,7 @@ from . import _library
 from ._cancellation import Deadline, is_main_thread
 from ._errors import Closed
 from ._exit import MainProgram
-from ._files import open_file
+from ._files import has_unfinished_write, open_file
 
 Buffer = Union[bytes, bytearray, memoryview]
 _Self = TypeVar("_Self", bound="_Socket")
@@ -25,6 +26,8 @@ _Self = TypeVar("_Self", bound="_Socket")
 # The most that one call copies. It exceeds the largest datagram.
 _CHUNK_SIZE = 1 << 18
 _EXIT_FLUSH_TIMEOUT = 30.0
+# These leave a `with` block and print no traceback, so a warning reports the reset that they cause.
+SILENT_EXCEPTIONS = (SystemExit, GeneratorExit)
 
 
 def abandon_handle(handle: int, is_reported: bool) -> None:
@@ -68,12 +71,16 @@ class Connection(_Socket):
 
     def __init__(self, handle: int, client: object) -> None:
         super().__init__(handle, client)
-        self._open_files: set[int] = set()
+        # This says for the ID of each open raw file whether it is writable.
+        self._open_files: dict[int, bool] = {}
         self._output_files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
-        self._is_closing = self._is_unfinished = False
+        self._is_closing = self._is_unfinished = self._is_reset_reported = False
+        # This is set while only its files keep a closed connection open, and nothing has been written since the close.
+        self._is_complete = False
         # This is the thread that has written, until _has_several_writers.
         self._writer: threading.Thread | None = None
         self._has_several_writers = False
+        self._later_writers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 
     def recv(self, size: int) -> bytes:
         """Returns b"" only after every byte that the peer wrote, or after SHUT_RD. Any other end raises ConnectionReset."""
@@ -120,27 +127,44 @@ class Connection(_Socket):
         thread = threading.current_thread()
         if self._writer is None:
             self._writer = thread
-            _WRITTEN_CONNECTIONS[self._handle] = self
+            _USED_CONNECTIONS[self._handle] = self
         elif self._writer is not thread:
             self._has_several_writers = True
-        if _is_exiting:
+            self._later_writers.add(thread)
+        if _is_exiting or self._is_complete:
+            self._is_complete = False
             self._update_exit_action()
         return _is_exiting
 
     def _is_only_writer(self, thread: threading.Thread) -> bool:
         return self._writer is thread and not self._has_several_writers
 
+    def _has_other_live_writer(self) -> bool:
+        threads = set(threading.enumerate()) - {threading.current_thread()}
+        return any(thread is self._writer or thread in self._later_writers for thread in threads)
+
+    def _has_open_output_file(self) -> bool:
+        return any(self._open_files.values())
+
+    def _get_file_timeout(self) -> float | None:
+        """Keeps a file that the interpreter's finalization flushes from blocking the exit without a limit."""
+        if not sys.is_finalizing():
+            return self._timeout
+        return 0 if self._is_unfinished else _EXIT_FLUSH_TIMEOUT
+
     def _flush_files(self, timeout: float | None) -> None:
         """Leaves the connection unfinished if a file may still hold data."""
         files = [file for file in list(self._output_files) if not file.closed]
-        # The flush would wait for another thread that is blocked in the file.
-        if files and not self._is_only_writer(threading.current_thread()):
-            self._is_unfinished = True
-            return
-        own_timeout, self._timeout = self._timeout, timeout
+        # This timeout also limits a write that another thread begins after the check below.
+        own_timeout, self._timeout, is_complete = self._timeout, timeout, self._is_complete
         try:
+            # The flush would wait for another thread that is blocked in the file.
+            if self._has_other_live_writer() and any(map(has_unfinished_write, files)):
+                self._is_unfinished = True
+                return
             for file in files:
                 file.flush()
+            self._is_complete = is_complete
         except OSError as error:
             self._is_unfinished = True
             warnings.warn(f"cannot flush a file of a holdfast.Connection: {error}", RuntimeWarning)
@@ -149,9 +173,27 @@ class Connection(_Socket):
 
     def _update_exit_action(self) -> None:
         """A program that has run to its end has finished what only its main thread wrote. Another thread may be in mid-stream."""
-        is_finished = _MAIN_PROGRAM.has_returned() and self._is_only_writer(threading.main_thread()) and not self._is_unfinished
-        with contextlib.suppress(Closed):
-            _library.call("set_closed_at_exit", self._handle, is_finished)
+        is_finished = not self._is_unfinished and (self._is_complete or _has_main_returned and self._is_only_writer(threading.main_thread()))
+        # os._exit flushes no file, and the collector may finalize a raw file before its buffer.
+        is_finished = is_finished and (_is_exiting or not self._has_open_output_file())
+        # The collector runs the finalizer before it closes the files, the last of which ends a finished connection.
+        self._finalized_handles[0] = 0 if is_finished else self._handle
+        if not _library.is_forked():
+            with contextlib.suppress(Closed):
+                _library.call("set_closed_at_exit", self._handle, is_finished)
+
+    def _prepare_for_exit(self) -> None:
+        if self._is_complete or self._is_only_writer(threading.main_thread()):
+            self._flush_files(_EXIT_FLUSH_TIMEOUT)
+        self._update_exit_action()
+
+    def _release_file(self, file_id: int) -> None:
+        self._open_files.pop(file_id, None)
+        # The interpreter's finalization closes every file, whether or not the program has finished with it.
+        if sys.is_finalizing():
+            self._update_exit_action()
+        elif self._is_closing and not self._has_open_output_file():
+            self.close()
 
     def shutdown(self, how: int) -> None:
         """SHUT_WR makes the peer read the end of the stream. SHUT_RD makes recv return b"" in place of blocking."""
@@ -172,19 +214,25 @@ class Connection(_Socket):
         """As with a socket, the connection stays open until the files of makefile are closed too."""
         self._is_closing = True
         if not self._open_files:
-            if self._is_unfinished:
-                abandon_handle(self._handle, is_reported=False)
-            super().close()
-        elif not self._is_unfinished and all(file.closed for file in self._output_files) and not _library.is_forked():
-            with contextlib.suppress(Closed):
-                _library.call("set_closed_at_exit", self._handle, True)
+            self._close_handle()
+            return
+        # An output file that nothing has written to, or that another thread uses, is in mid-stream.
+        self._is_complete = not self._has_open_output_file() or self._writer is not None and not self._has_other_live_writer()
+        _USED_CONNECTIONS[self._handle] = self
+        if _is_exiting:
+            self._prepare_for_exit()
+        else:
+            self._update_exit_action()
+
+    def _close_handle(self) -> None:
+        if self._is_unfinished:
+            abandon_handle(self._handle, self._is_reset_reported)
+        super().close()
 
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
         """After an exception, the peer reads the queued data and then a reset, unless the output was shut down."""
-        if error is not None:
-            self._is_unfinished = True
-        if isinstance(error, SystemExit) and not self._open_files:
-            abandon_handle(self._handle, is_reported=True)
+        if error is not None and not self._is_complete:
+            self._is_unfinished, self._is_reset_reported = True, isinstance(error, SILENT_EXCEPTIONS)
         self.close()
 
     def getpeername(self) -> str:
@@ -200,35 +248,44 @@ class Connection(_Socket):
         return open_file(self, mode, buffering, encoding, newline)
 
 
-_MAIN_PROGRAM = MainProgram()
-_WRITTEN_CONNECTIONS: weakref.WeakValueDictionary[int, Connection] = weakref.WeakValueDictionary()
-_is_exiting = False
+# The connections that were written to, or closed before their files.
+_USED_CONNECTIONS: weakref.WeakValueDictionary[int, Connection] = weakref.WeakValueDictionary()
+_is_exiting = _has_main_returned = False
 
 
-def _list_written_connections() -> list[Connection]:
+def _list_used_connections() -> list[Connection]:
     """Returns those that are open in this process."""
-    connections = [reference() for reference in _WRITTEN_CONNECTIONS.valuerefs()]
+    connections = [reference() for reference in _USED_CONNECTIONS.valuerefs()]
     return [connection for connection in connections if connection and connection._finalizer.alive and not _library.is_forked()]
+
+
+def close_complete_connections(client: object, timeout: float | None) -> None:
+    """Ends the connections of client that the program has closed, and that only their files keep open."""
+    for connection in _list_used_connections():
+        if connection._client is client and connection._is_complete:
+            connection._flush_files(timeout)
+            connection._close_handle()
 
 
 def prepare_connections_for_close(client: object, timeout: float | None) -> None:
     """Keeps the close of client from giving the end of the stream to a peer that lacks the data of a file."""
-    for connection in _list_written_connections():
+    for connection in _list_used_connections():
         if connection._client is client:
             connection._flush_files(timeout)
             if connection._is_unfinished:
                 abandon_handle(connection._handle, is_reported=True)
 
 
-@atexit.register
-def _prepare_connections_for_exit() -> None:
+def _prepare_connections_for_exit(main_program: MainProgram) -> None:
     """Closes nothing, because other atexit functions may still write. The library ends the connections after the interpreter's finalization."""
-    global _is_exiting
-    _is_exiting = True
-    for connection in _list_written_connections():
-        if connection._is_only_writer(threading.main_thread()):
-            connection._flush_files(_EXIT_FLUSH_TIMEOUT)
-            connection._update_exit_action()
+    global _is_exiting, _has_main_returned
+    _is_exiting, _has_main_returned = True, main_program.has_returned()
+    for connection in _list_used_connections():
+        connection._prepare_for_exit()
+
+
+# atexit holds the only reference to the MainProgram, and drops it before the finalization.
+atexit.register(_prepare_connections_for_exit, MainProgram())
 
 
 class Listener(_Socket):

@@ -8,7 +8,7 @@ import threading
 
 
 class MainProgram:
-    """The outermost frame of the main thread."""
+    """The outermost frame of the main thread. The interpreter cannot finalize the globals of __main__ in order while this exists."""
 
     def __init__(self) -> None:
         self._frame = sys._current_frames().get(threading.main_thread().ident or 0)
@@ -17,4 +17,7 @@ class MainProgram:
 
     def has_returned(self) -> bool:
         """Is false after an exception, also after a SystemExit, which a signal handler can raise at any point."""
+        # The interpreter has joined these threads, unless such an exception has ended that wait.
+        if any(not thread.daemon and thread is not threading.main_thread() for thread in threading.enumerate()):
+            return False
         return self._frame is not None and dis.opname[self._frame.f_code.co_code[self._frame.f_lasti]].startswith("RETURN_")

@@ -30,9 +30,14 @@ def open_file(connection: Connection, mode: str, buffering: int, encoding: str, 
         file = _TextWriter(_Writer(raw, size), encoding, newline=newline)
     elif raw.is_buffered:
         file = _Writer(raw, size) if mode == "wb" else _Reader(raw)
-    if "w" in mode:
+    if "w" in mode and raw.is_buffered:
         connection._output_files.add(file)
     return file  # type: ignore[no-any-return]
+
+
+def has_unfinished_write(file: Any) -> bool:
+    """Reports whether a thread is inside the raw write of a buffered output file, or the last such write has failed."""
+    return bool(getattr(file, "buffer", file).raw._has_failed)
 
 
 class RawFile(io.RawIOBase):
@@ -41,7 +46,7 @@ class RawFile(io.RawIOBase):
         # This is set from the start of a read or a write until it has succeeded.
         self._has_failed = False
         self.has_timed_out = False
-        connection._open_files.add(id(self))
+        connection._open_files[id(self)] = is_writable
 
     def readable(self) -> bool:
         return not self._is_writable
@@ -75,7 +80,7 @@ class RawFile(io.RawIOBase):
         self._begin_transfer()
         view = memoryview(data).cast("B")
         # A buffered file writes the rest itself, so all of view belongs together.
-        for count in self.connection._write(view, len(view) if self.is_buffered else 0, Deadline(self.connection.gettimeout())):
+        for count in self.connection._write(view, len(view) if self.is_buffered else 0, Deadline(self.connection._get_file_timeout())):
             self._has_failed = False
             return count
         raise AssertionError
@@ -84,9 +89,7 @@ class RawFile(io.RawIOBase):
         if self._has_failed and self._is_writable and self.is_buffered:
             self.connection._is_unfinished = True
         super().close()
-        self.connection._open_files.discard(id(self))
-        if self.connection._is_closing:
-            self.connection.close()
+        self.connection._release_file(id(self))
 
 
 class _Writer(io.BufferedWriter):

@@ -12,6 +12,7 @@ import java.util.Map;
 final class ExitHook {
     /** The main thread, for the handle of each such connection. The class is its lock. */
     private static final Map<Long, Thread> WRITERS = new HashMap<>();
+    private static volatile boolean hasMainFailed;
 
     static {
         try {
@@ -25,7 +26,11 @@ final class ExitHook {
     }
 
     static synchronized void addConnection(long handle) {
-        WRITERS.put(handle, Thread.currentThread());
+        Thread mainThread = Thread.currentThread();
+        WRITERS.put(handle, mainThread);
+        if (!(mainThread.getUncaughtExceptionHandler() instanceof FailureRecorder)) {
+            mainThread.setUncaughtExceptionHandler(new FailureRecorder(mainThread.getUncaughtExceptionHandler()));
+        }
     }
 
     static synchronized void removeConnection(long handle) {
@@ -35,6 +40,15 @@ final class ExitHook {
     }
 
     private static synchronized void markFinishedConnections() {
-        WRITERS.forEach((handle, writer) -> FUNCTIONS.holdfast_set_closed_at_exit(handle, writer.isAlive() ? 0 : 1, null));
+        WRITERS.forEach((handle, writer) -> FUNCTIONS.holdfast_set_closed_at_exit(handle, writer.isAlive() || hasMainFailed ? 0 : 1, null));
+    }
+
+    /** The exit status does not show an exception of the main thread if another thread calls System.exit. */
+    private record FailureRecorder(Thread.UncaughtExceptionHandler next) implements Thread.UncaughtExceptionHandler {
+        @Override
+        public void uncaughtException(Thread thread, Throwable failure) {
+            hasMainFailed = true;
+            next.uncaughtException(thread, failure);
+        }
     }
 }

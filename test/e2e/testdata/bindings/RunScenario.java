@@ -33,6 +33,19 @@ public final class RunScenario {
                 socket.getOutputStream().write(data);
                 throw new IllegalStateException("the scenario's failure");
             }
+            case "return_before_exit_of_worker", "raise_before_exit_of_worker" -> {
+                socket.getOutputStream().write(data);
+                exitAfterCurrentThread();
+                if (arguments[0].startsWith("raise")) {
+                    throw new IllegalStateException("the scenario's failure");
+                }
+            }
+            case "raise_with_replaced_handler" -> {
+                socket.getOutputStream().write(data, 0, 1000);
+                Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> failure.printStackTrace());
+                exitAfterCurrentThread();
+                throw new IllegalStateException("the scenario's failure");
+            }
             case "terminate_in_mid_stream" -> {
                 socket.getOutputStream().write(data);
                 sendTerminationSignal();
@@ -40,6 +53,15 @@ public final class RunScenario {
             }
             default -> throw new IllegalArgumentException("scenario=" + arguments[0]);
         }
+    }
+
+    private static void exitAfterCurrentThread() {
+        Thread current = Thread.currentThread();
+        new Thread(new FutureTask<>(() -> {
+            current.join();
+            System.exit(0);
+            return null;
+        })).start();
     }
 
     private static void sendTerminationSignal() throws IOException {

@@ -8,6 +8,8 @@ from __future__ import annotations
 import atexit
 import contextlib
 import copy
+import gc
+import io
 import multiprocessing
 import os
 import pickle
@@ -17,7 +19,7 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from typing import Any
 
 # Like logging's, this function is registered before any of the binding, and so runs after them.
@@ -38,7 +40,13 @@ class AlarmError(Exception):
     pass
 
 
-def connect() -> Any:
+def open_client() -> Any:
+    return contextlib.nullcontext() if IS_SOCKET else holdfast.open(TARGET)
+
+
+def connect(client: Any = None) -> Any:
+    if client:
+        return client.dial("wms")
     return socket.create_connection(("127.0.0.1", int(TARGET))) if IS_SOCKET else holdfast.open(TARGET).dial("wms")
 
 
@@ -182,13 +190,114 @@ def write_in_atexit() -> None:
 
 
 def close_client_with_unflushed_file() -> None:
-    manager: Any = contextlib.nullcontext() if IS_SOCKET else holdfast.open(TARGET)
-    with manager as client:
-        KEPT.append((client.dial("wms") if client else connect()).makefile("wb"))
+    with open_client() as client:
+        KEPT.append(connect(client).makefile("wb"))
         for record in RECORDS:
             KEPT[0].write(record)
     if IS_SOCKET:
         KEPT[0].close()
+
+
+def close_client_with_file_of_worker() -> None:
+    has_written = threading.Event()
+
+    def write_and_sleep() -> None:
+        KEPT[0].writelines(RECORDS)
+        has_written.set()
+        time.sleep(600)
+
+    with open_client() as client:
+        KEPT.append(connect(client).makefile("wb"))
+        threading.Thread(target=write_and_sleep, daemon=True).start()
+        has_written.wait()
+    if IS_SOCKET:
+        KEPT[0].close()
+
+
+def write_in_finalizer() -> None:
+    class Report:
+        def __init__(self) -> None:
+            self.connection = connect()
+            self.connection.sendall(DATA[:-100])
+
+        def __del__(self) -> None:
+            # The interpreter clears the globals of a module such as random after it has finalized those of __main__.
+            assert random.Random is not None
+            self.connection.sendall(DATA[-100:])
+
+    KEPT.append(Report())
+
+
+def return_with_text_in_wrapper() -> None:
+    KEPT.append(io.TextIOWrapper(connect().makefile("wb")))
+    KEPT[0].write(DATA[:-100].decode())
+    KEPT[0].write(DATA[-100:].decode())
+
+
+def return_with_wrapper_beside_daemon() -> None:
+    """The thread's frame keeps the interpreter from finalizing this module's globals."""
+    threading.Thread(target=lambda: time.sleep(600), daemon=True).start()
+    return_with_text_in_wrapper()
+
+
+def close_before_files(client: Any = None) -> None:
+    with connect(client) as connection:
+        KEPT.extend([connection.makefile("rb"), connection.makefile("wb")])
+        connection.sendall(DATA[:-100])
+        KEPT[1].write(DATA[-100:])
+
+
+def exit_after_close_before_files() -> None:
+    close_before_files()
+    sys.exit(3)
+
+
+def exit_in_client_after_close_before_files() -> None:
+    with open_client() as client:
+        close_before_files(client)
+        sys.exit(0)
+
+
+def collect_after_close_before_reader() -> None:
+    with connect() as connection:
+        cycle = [connection.makefile("rb")]
+        cycle.append(cycle)
+        connection.sendall(DATA)
+    del connection, cycle
+    gc.collect()
+
+
+def exit_after_write_that_follows_close() -> None:
+    with connect() as connection:
+        KEPT.append(connection.makefile("wb"))
+        connection.sendall(DATA[:-100])
+    KEPT[0].write(DATA[-100:])
+    sys.exit(0)
+
+
+def exit_during_join_of_threads() -> None:
+    def terminate_after_return() -> None:
+        threading.main_thread().join()
+        while True:
+            time.sleep(0.2)
+            os.kill(os.getpid(), signal.SIGTERM)
+
+    def exit_once(*_: object) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        sys.exit(0)
+
+    signal.signal(signal.SIGTERM, exit_once)
+    connect_globally().sendall(DATA)
+    threading.Thread(target=terminate_after_return).start()
+
+
+def close_generator_in_with() -> None:
+    def send_and_yield() -> Generator[None, None, None]:
+        with connect() as connection:
+            connection.sendall(DATA)
+            yield
+
+    next(send_and_yield())
 
 
 def raise_in_with() -> None:
