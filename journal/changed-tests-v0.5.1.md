@@ -1,0 +1,52 @@
+# Existing tests that changed for v0.5.1
+
+**Rule.** When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and somebody who did not write the change checks it.
+
+**Method.** The checker is a model helper that wrote none of these changes. It read the diff from 8a3d2f00 to 3a46e4e6 of every test file that lost a line, and the lines that were added inside existing tests.
+It ran only two experiments, named below. "Checked by a tester" marks the verdict of another model helper, given at c3f34d85.
+
+**Result.** No test file was deleted, and no timeout or bound was raised. Five tests are weaker: one by an omission, and four because a fix changed the behavior.
+
+## Weaker
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| `TestSelfEnrolledRouterGainsNothingByName` | Activates revision 4 first. | The log must replay older entries under their own rules, so before revision 4 only the proposer refuses. | **Weaker**, checked by a tester and by the checker. The old expectation was wrong for the log, but no test requires the proposer's refusal for routers. In an experiment at revision 2, `CheckNameClaims` returned `CONFLICT` in all three cases. The test should assert that, as its twin for identities does. |
+| `TestFireNeedsNoOperator` | The east keeps its vote. The restarts of the survivors moved to `TestSurvivorThatRestartsAfterTheFireNeedsOnlyTrustDisk` and `TestEitherOfTwoVotersRestartsWithoutOperator`. | [A dead voter without a standby is no longer demoted](voter-demotion.md). | **Weaker**, checked by a tester. The old expectation matched the old documents. A survivor that restarts now needs `trust-disk`, which the changelog records as a cost. |
+| `TestPromises`, `runUnattendedFire` | Expects three voters, and runs `trust-disk` after each restart. | The same decision | **Weaker**, checked by a tester. It does not check that `trust-disk` was needed; only the simulation does. |
+| `TestStandbyReplacesOnlyAVoterOfItsRegion` | The dead voter stays a voter. | The same decision | **Weaker**, checked by a tester. |
+| `TestOlderPeerCountsTowardNoMajority` | Waits for a peer's status, where it waited for `Reachable`. Also requires that a refused status leaves no index. | A peer is reachable only once it has answered. | **The wait is weaker**, checked by a tester. The checker finds the old wait wrong, and the assertion stricter. |
+
+## Other changes of an expectation or a workload
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| `TestNarrowConditionExemptsOnlyOtherIdentities`, formerly `TestNarrowConditionCoversServicesPoliciesAndItsOwnIdentity` | "Service after a router" expects `CONFLICT`. Two more cases. | [The console applied an effect that no review had shown](bugs/console-applies-unreviewed-effect.md). | Stricter. The old case required that bug. Enrollments of devices still cause no conflict, but those of routers now do. |
+| `TestSearchDomainDoesNotUncoverName` | A running tunnel answers `wms.corp.example.office.example` itself, where it had to forward it. | A resolver appends a search domain after an answer without an address, so forwarding leaked a covered name. | As strict. The old expectation was wrong. The three uncovered names and the checks of a stopped tunnel are unchanged. |
+| `TestStreamVersionIsTheActiveRevision` | Expects version 4. | The newest revision is 4. | As strict. Its message still says "version 3". |
+| `TestEditedExportIsAccepted` | Deletes a document together with its `# exported` comment. | Each exported document has that comment. | As strict. The object count shows that the deletion takes place. |
+| `TestAdditionThatFollowsAConcurrentRotationIsUndone` | `RunUntilConclusive` replaces a skip after `NO_QUORUM` or an unknown outcome. | A skip could hide a bug in every run. | Stricter. A failed assertion is never repeated, and three inconclusive attempts fail. An occasional false `NO_QUORUM` still passes, as it did before. |
+| `TestDelayedStatementKeepsConnectionWithRestoredAttribute` | The same. A missing attribute fails at once unless the dial was measurably late. | The same | Stricter. Any missing attribute used to skip. |
+| `TestRollingUpgrade`, `TestRollingUpgradeKeepsListsCurrent` | Their five subtests are top-level tests. From a release with a policy feed, they require that status has no warning about one. | They run side by side, and from two releases. | As strict: same orders, workloads and waits. [CI now runs the two tests of lists, and still omits the three under load](upgrade-tests-in-ci.md), of whose six trial runs one failed with `NO_QUORUM` on busy cores. |
+| `TestPreviousReleaseMisroutesNoNamedDial`, `TestRollingUpgradeRefusesRouterKeyAtPreviousController` | Skip unless the previous release is v0.4.1. | They test what only v0.4.1 lacks. | As strict. CI supplies v0.4.1, and used to skip both. |
+| `launcher.Process.Signal` | After `SIGSTOP`, waits up to 2 s for a thread to stop. | A tunnel answered 1 ms after the signal, which failed `TestForwardFirewallJudgesNameServersOfTunnelsClient` in 1 of 60 runs. | As strict. The harness was wrong to assume that the pause had begun. A bound that starts after the call now starts at the pause itself. Processes that are paused together stop one after another. |
+| `checkLeaks` of the data plane's simulation | 60 s in addressable worlds, not 90 s | The extra time was needless. | Stricter |
+| `TestStreamsOfBusyHostRecoverFromItsStall`, formerly `TestKnownIssueStreamsOfBusyHostStaySlowAfterStall` | The expected failure is an assertion. | The bug is fixed. | Stricter, with the same load and bound. |
+| `TestDialsOfClientWithoutCPUDoNotStallItsStreams` | Seeds 1 to 30, not one seed. `TestKnownIssueDialsOfClientWithoutCPUSometimesStallItsStreams` is deleted. | [The bug](bugs/own-dials-stall-streams.md) is fixed. | Stricter. The deleted test searched up to 100 seeds, of which about one in ten stalled. In an experiment, seeds 31 to 100 passed too. `HOLDFAST_SEED` no longer selects a seed here. |
+| `restoreInIsolation` of the consensus simulation | A restore that the promises do not cover is tried again each second. | A required event no longer occurred in the usual seeds. | As strict or stricter, checked by a tester. The checker agrees: the workload changed after a failure, but of a check of coverage, and it gained faults. |
+| `TestUncommittedPromotionNamesAVoter`, `TestDemotedVoterDoesNotRefuseARecovery` | Reach two voters by a fire during a replacement. | A fire alone leaves three. | As strict, checked by a tester. |
+| The consensus simulation's checkers and driver | Add `checkSecondDisk`, and report a failed record of membership. | New behavior | As strict or stricter, checked by a tester. |
+| The consensus simulation's router | Reports majorities, and can answer late. | Real routers report majorities. | As strict. The delay is 0 in existing tests. |
+| `TestCheckShutdownReportsEachUnreportedLoss`, `TestFailureIsDefiniteOnlyWithProof`, `TestServeSOCKS5`, `TestSelfEnrolledIdentityGainsNothingByName`, `TestServiceCounterCountsEachConnectOnce`, `TestConsoleAdmitsOnlyAdmins`, `TestImportValidatesFirstAndResumes`, `TestRestoreQuorumNamesAStepThatCanWork` | More cases or assertions | Tests of fixes | Stricter |
+
+## Changes of helpers only
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| The data plane's simulated router | Contains the loop of the deleted `Node.Advance`. | The real router's driver now runs the timers. | As strict. It does not model the driver's bound on one hold of the lock. |
+| `internal/endpoint/attributes_test.go` | Calls `Conn.presentAttributes`. | Two functions were merged. | As strict |
+| `internal/tunnel/http_test.go` | Listens as the command does, and can wrap a service's connection. | New tests | As strict |
+| Fakes in `diagnosis`, `console`, `apiclient` and `intercept` | Changed methods, and an attribute on each fake identity | Changed interfaces | As strict |
+| Tests of `relay`, `score`, `routing`, `manifest` and `intercept` | Changed signatures and names | Changed code | As strict. `LateDelay` is still 50 ms. |
+| `TestRouterReachesControllerThroughNeighbor`, `TestShutdownReportsUndeliveredData`, `TestConversion`, `TestBindingExamplesSurviveLossOfThreeControllers` | Setup moved into a helper. | Other tests share it. | As strict |
+| `acceptStream` of the data plane's simulation, `test/isolate` | An optional hook, and a `-run` flag | New tests | As strict |
