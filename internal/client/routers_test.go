@@ -41,6 +41,45 @@ func TestSilentIngressIsReplaced(t *testing.T) {
 	}
 }
 
+// The client's writes answer the host's messages, so no timeout of a request covers the next one.
+func TestSilentIngressIsReplacedBetweenAcknowledgedMessages(t *testing.T) {
+	const limit, period = 600 * time.Millisecond, 500 * time.Millisecond
+	n := newTestNetwork(t, lan, lan, lan)
+	host := n.startHost("edge-3")
+	subscriber := n.newDevice(nil, "edge-1", "edge-2").dial().Stream()
+	publisher := host.accepted[0]
+	for index := range 12 {
+		if index == 10 {
+			n.setState(n.routers[0], routerUnreachable)
+		}
+		elapsed := n.transfer(publisher, subscriber)
+		if elapsed > limit {
+			t.Fatalf("message=%d took %s, expected at most %s", index, elapsed, limit)
+		}
+		n.runFor(max(period-elapsed-n.transfer(subscriber, publisher), 0))
+	}
+}
+
+// A late answer lengthens the stream's timeout, which also starts the check of the ingress.
+func TestKnownIssueLateAnswerDelaysLeavingSilentIngress(t *testing.T) {
+	const limit = 600 * time.Millisecond
+	n := newTestNetwork(t, lan, lan, lan)
+	host := n.startHost("edge-3")
+	stream := n.newDevice(nil, "edge-1", "edge-2").dial().Stream()
+	n.transfer(stream, host.accepted[0])
+	n.runFor(time.Second)
+	n.setState(n.routers[2], routerFrozen)
+	n.schedule(1500*time.Millisecond, func() { n.setState(n.routers[2], routerUp) })
+	n.transfer(stream, host.accepted[0])
+	n.runFor(100 * time.Millisecond)
+	n.setState(n.routers[0], routerUnreachable)
+	elapsed := n.transfer(stream, host.accepted[0])
+	if elapsed <= limit {
+		t.Fatalf("the message took %s, so the known issue no longer shows", elapsed)
+	}
+	t.Skipf("expected failure: the message took %s, expected at most %s", elapsed, limit)
+}
+
 func TestRefusingRouterIsNotRetriedDuringHandshakeWithAnother(t *testing.T) {
 	n := newTestNetwork(t, lan, 80*time.Millisecond, lan)
 	host := n.startHost("edge-3")

@@ -37,11 +37,11 @@ type Channel struct {
 	// two segments, and burstLength counts those since then, the last of them at receivedAt.
 	timer       clock.Timer
 	receivedAt  clock.Instant
-	period      time.Duration
+	period time.Duration
+	// writeDelay is how long after a segment the application first wrote. It is 0 from the next segment that is not urgent.
+	writeDelay  time.Duration
 	burstLength uint8
 
-	// hasWritten says that the application has sent something since the last segment that was not urgent.
-	hasWritten bool
 	// wasShed says that the previous open was refused for want of capacity at the ingress.
 	wasShed bool
 	// mayHaveReachedHost is false only if the ingress claims to have refused every earlier circuit unsent.
@@ -178,7 +178,8 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 
 // HandleWrite implements endpoint.Owner.
 func (c *Channel) HandleWrite(now clock.Instant) {
-	c.writtenAt, c.remote.writtenAt, c.hasWritten = now, now, true
+	c.writtenAt, c.remote.writtenAt = now, now
+	c.writeDelay = cmp.Or(c.writeDelay, now.Sub(c.receivedAt))
 	if c.isQueued && !c.wasShed || c.attachment == nil && c.mayHostSleep() {
 		c.requestCircuit(now)
 	}
@@ -297,10 +298,11 @@ func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags p
 	// Answers to probes, such as those to both copies of a resumption, announce no further segment.
 	if flags&protocol.FlagUrgent == 0 {
 		c.burstLength = min(c.burstLength+1, minBurstLength)
-		if c.hasWritten {
-			// This segment may be a reply. The timeout of the next request covers the next one.
-			c.period, c.hasWritten = 0, false
+		if c.writeDelay > c.period/2 {
+			// The write was a request, not an answer to the previous segment. The timeout of the next request covers the next reply.
+			c.period = 0
 		}
+		c.writeDelay = 0
 	}
 	c.hasEndedAtIngress = flags&protocol.FlagFinal != 0 && c.attachment.Welcome().GetEndsFinalCircuits()
 	c.stream.HandleSegment(now, route, flags, segment)
