@@ -146,7 +146,7 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 	if lifetime, _ := l.endpoint.MeasureRangesLifetime(); lifetime > 2*protocol.HeartbeatInterval {
 		b.refreshAt = min(b.refreshAt, now.Add(lifetime/2))
 	}
-	b.isBound, l.isRefusedByEveryRouter = true, false
+	b.isBound, l.isRefusedByEveryRouter, l.resumeDeadline = true, false, 0
 	b.tokenSerial = serial
 	a.RecordBind()
 	l.firstBoundAt = cmp.Or(l.firstBoundAt, max(now, 1))
@@ -208,7 +208,9 @@ func (b *binding) handleNotice(now clock.Instant, message *wirev1.EdgeMessage) {
 	l.recordRevocation(err)
 	b.retry.Record(binder.Loop, now, err)
 	if message.GetUnbound().Error.GetReason() == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN {
+		// A bind that another router accepts from now on ends the deadline.
 		l.resumeDeadline = now.Add(protocol.ResumeTimeout)
+		l.refreshBindings()
 	} else if failure.IsDenial(err) {
 		l.replaceEndpoint(now, err)
 	}

@@ -73,7 +73,7 @@ type Listener struct {
 	index      uint64
 	serviceID  ids.Service
 	revocation revocation
-	// resumeDeadline is protocol.ResumeTimeout after policy last took a router away, or 0.
+	// resumeDeadline is protocol.ResumeTimeout after policy last took a router away, or 0 once a bind has succeeded since.
 	resumeDeadline clock.Instant
 	// isRefusedByEveryRouter says that policy has left the host no router since its last bind.
 	isRefusedByEveryRouter bool

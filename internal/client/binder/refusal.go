@@ -45,9 +45,13 @@ func (l *Listener) recordRevocation(err error) {
 		l.updateRefusal()
 		l.discardCheckpoint()
 		// Each other router's answer either follows the revocation or ends its binding.
-		for _, b := range l.bindings.Values() {
-			b.refreshAt = 0
-		}
+		l.refreshBindings()
+	}
+}
+
+func (l *Listener) refreshBindings() {
+	for _, b := range l.bindings.Values() {
+		b.refreshAt = 0
 	}
 }
 

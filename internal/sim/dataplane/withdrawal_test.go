@@ -378,6 +378,19 @@ func TestHostWithoutPermittedRouterResetsItsStreams(t *testing.T) {
 	}
 }
 
+func TestHostThatLostOneRouterKeepsStreamsThroughRestartOfTheOther(t *testing.T) {
+	s := newScript(t)
+	opened := s.openResumableStream(0)
+	s.revoke(permission{apiv1.Action_ACTION_USE_ROUTER, s.host, s.host.routerNames[0]})
+	s.runFor(protocol.ResumeTimeout - 2*time.Second)
+	remaining := s.routers[slices.IndexFunc(s.routers, func(r *router) bool { return r.name == s.host.routerNames[1] })]
+	remaining.crash(stateExited)
+	s.runFor(4 * time.Second)
+	remaining.restart()
+	s.runFor(5 * time.Second)
+	s.expectDelivery(opened.client, 5*time.Second)
+}
+
 // Only router 4 hears of the loss, and its statement reaches the host after a dial that follows the attribute's return.
 func TestKnownIssueLateStatementResetsStreamWithoutControllers(t *testing.T) {
 	s, o := newPresentingScript(t)
