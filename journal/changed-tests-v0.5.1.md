@@ -11,7 +11,7 @@ It ran only two experiments, named below. "Checked by a tester" marks the verdic
 
 | Test | Change | Reason | Verdict |
 |---|---|---|---|
-| `TestSelfEnrolledRouterGainsNothingByName` | Activates revision 4 first. | The log must replay older entries under their own rules, so before revision 4 only the proposer refuses. | **Weaker**, checked by a tester and by the checker. The old expectation was wrong for the log, but no test requires the proposer's refusal for routers. In an experiment at revision 2, `CheckNameClaims` returned `CONFLICT` in all three cases. The test should assert that, as its twin for identities does. |
+| `TestSelfEnrolledRouterGainsNothingByName` | Activates revision 4 first. | The log must replay older entries under their own rules, so before revision 4 only the proposer refuses. | **Weaker**, checked by a tester and by the checker. The old expectation was wrong for the log, but no test requires the proposer's refusal for routers. In an experiment at revision 2, `CheckNameClaims` returned `CONFLICT` in all three cases. The test now asserts that too, so it is as strict again. |
 | `TestFireNeedsNoOperator` | The east keeps its vote. The restarts of the survivors moved to `TestSurvivorThatRestartsAfterTheFireNeedsOnlyTrustDisk` and `TestEitherOfTwoVotersRestartsWithoutOperator`. | [A dead voter without a standby is no longer demoted](voter-demotion.md). | **Weaker**, checked by a tester. The old expectation matched the old documents. A survivor that restarts now needs `trust-disk`, which the changelog records as a cost. |
 | `TestPromises`, `runUnattendedFire` | Expects three voters, and runs `trust-disk` after each restart. | The same decision | **Weaker**, checked by a tester. It does not check that `trust-disk` was needed; only the simulation does. |
 | `TestStandbyReplacesOnlyAVoterOfItsRegion` | The dead voter stays a voter. | The same decision | **Weaker**, checked by a tester. |

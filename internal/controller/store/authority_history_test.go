@@ -41,7 +41,7 @@ func TestStreamVersionIsTheActiveRevision(t *testing.T) {
 	}
 	f.apply(BuildActivation())
 	if f.loadFromStream(); f.ActiveRevision() != MaxRevision || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagic+"\x04")) {
-		t.Error("the state after the activation is not of version 3")
+		t.Error("the state after the activation is not of version 4")
 	}
 }
 

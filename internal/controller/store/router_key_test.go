@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -61,9 +62,13 @@ func TestSelfEnrolledRouterGainsNothingByName(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newWarehouse(t)
-			f.apply(BuildActivation())
+			f.apply(&apiv1.Transaction{Revision: Revision3})
 			f.apply(Put(newRouterKey()))
 			f.apply(newEnrollment("sites", "site-1", "a", 1))
+			if err := f.CheckNameClaims(transaction); !errors.Is(err, apierror.Conflict) {
+				t.Errorf("the proposer's error = %v before the activation, expected CONFLICT", err)
+			}
+			f.apply(BuildActivation())
 			if result := f.apply(Put(newRouter("site"))); result.UnchangedCount != 1 {
 				t.Errorf("result = %v for the exported form, expected no change", result)
 			}
