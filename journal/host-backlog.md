@@ -47,7 +47,7 @@ The rule counts identities, so that one flood cannot make the egress drop the re
 With 65% of the lock in use and about 91% attainable, the pause's own backlog needs 4 s.
 With 78% in use, a prototype of the three served 97% of the connects after the pause, and its queue was falling but not empty at the end.
 At the host's real speed and 2,400 connects a second, the old code failed 10 connects after the pause, and the new one none.
-In the data plane simulation, streams that use two thirds of a host's CPU stay slow for up to 2 s after such a pause: `TestKnownIssueStreamsOfBusyHostStaySlowAfterStall`.
+In the data plane simulation, streams that use two thirds of a host's CPU stayed slow for up to 2 s after such a pause, until the [tolerance](repair-budget.md): `TestStreamsOfBusyHostRecoverFromItsStall`.
 Small messages that exceed a host's line stall its streams, in a model whose line has one queue: `TestKnownIssueSmallMessagesFillLineOfHost`.
 
 **The fix has not run at full scale,** and that the full-scale collapse had this cause is inferred from its symptoms. Pings of v0.3.0's clients have no flag, and are not shed.

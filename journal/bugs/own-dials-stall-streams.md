@@ -18,4 +18,4 @@ With the real SDK, routers and host in one process on two processors, 15,000 con
 The scheduler's queue is bounded, and refuses a dial with `OVERLOADED` once 65,536 wait. Dials that wait for one login or offer still leave together.
 
 **What stays.** A model reviewing the turns of 32 ran the simulation with 72 seeds. A stream's longest wait was 1.1 to 2.3 s, against 0.1 to 3.9 s with turns of 8, and no stream was lost.
-About one seed in ten exceeds the limit of 2 s with either length (`TestKnownIssueDialsOfClientWithoutCPUSometimesStallItsStreams`).
+About one seed in ten exceeded the limit of 2 s with either length. With the [tolerance](../repair-budget.md) none of 100 does, and `TestDialsOfClientWithoutCPUDoNotStallItsStreams` runs 30.

@@ -1,0 +1,33 @@
+# The order of a router's input
+
+## The problem
+
+Each connection has a goroutine that takes the router's lock for each frame. Go serves them about equally, both at the lock and in the run queue.
+An ingress has thousands of devices and a few links. So under a flood the link that carries all answers got the share of one device.
+Answers, revocations and timers waited for seconds. Devices then repeated their opens and pinged, and the ingress never recovered.
+
+## Attempts
+
+An ingress with 2,000 devices shares its core with seven busy processes. It is offered 100 dials a second, 8,000 for 3 s, and 100 again.
+The figures are how long it then serves under half of the dials (limit 8 s), and the longest echo of an established stream (limit 5 s). Each step is one run, and includes the steps above it unless it replaces one.
+
+| Step | Outage, longest echo | Result |
+|---|---|---|
+| One `sync.Mutex` in front of the lock, for all devices' readers | 21 s, 21.7 s | Failed. In order of arrival, each frame of one read waits for a frame of every other device, so nothing shares a write. |
+| A gate that lets the running reader go first, in its place | over 10 s | Failed |
+| Expired opens shed by source, and paced announcements | 5 s, 7.5 s | Failed. Links no longer waited for the lock, but for the processor. |
+| At most 32 devices' reads for each processor | 5 s, 3.6 s | Passed |
+| A device's ping also sheds its expired opens | 3 s, 2.9 s | Passed |
+
+## The choice
+
+- `driver.ReaderGroup`: at most one reader of clients' frames and one of hosts' frames waits for the lock.
+- `transport.ReadSlots`: the other readers wait on a channel, not in the run queue. A reader gives up its slot before anything that can block on its peer.
+- A router's timers hold the lock for a bounded time, as an endpoint's already did. `Node.Advance` is gone.
+
+One loop that polls every socket would give exact control of the order. It would also replace the TLS readers, so it was not tried.
+
+## Tests
+
+`TestOneReaderOfGroupWaitsForLock`, `read_slots_test.go`, `TestSlowServerStartsLiveTasksSoonAfterBurst` and `TestFullServerCountsLongRoundsAsWait`.
+They pin the mechanisms. The project's benchmarks do not yet hold the two workloads on real processes, and neither workload has had three runs.
