@@ -12,7 +12,7 @@ fi
 		HOLDFAST_INTERFACE=$(sed -n 's/^HOLDFAST_INTERFACE=//p' /etc/holdfast/tunnel.env | tr -d "\"'")
 	fi
 	holdfast tunnel --remove --interface "${HOLDFAST_INTERFACE:-holdfast0}"
-) || echo 'If no name resolves, reboot, or run: ip -4 rule del priority 5189; ip -6 rule del priority 5189; ip link set lo group default' >&2
+) || echo 'If no name resolves, reboot, or run: ip -4 rule del priority 5189; ip -6 rule del priority 5189; ip link set lo group default; ip xfrm policy delete src 0.0.0.0/0 dst 0.0.0.0/0 dir out mark 0x48463501 mask 0xfcffffff' >&2
 if [ -d /run/systemd/system ]; then
 	systemctl stop holdfast-resolver.service
 	systemctl stop 'holdfast-tunnel@*.service'

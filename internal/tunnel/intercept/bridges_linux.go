@@ -12,37 +12,51 @@ import (
 
 // bridge is a link whose frames br_netfilter shows to the hooks of IP, also those that the machine does not route.
 type bridge struct {
-	linkIndex int
+	// name identifies the link, because nft refuses a saved ruleset that matches the index of a missing one.
+	name string
 	// ownAddresses holds the hardware addresses at which the machine receives from the bridge.
 	ownAddresses []net.HardwareAddr
 }
 
-// listBridges leaves out the addresses of guests' ports, which change with each container and to which nobody routes.
 func listBridges() (bridges []bridge) {
-	const ethernetAddressSize = 6
 	links, _ := netlink.LinkList()
-	for _, candidate := range links {
-		if candidate.Type() != "bridge" {
-			continue
+	for _, link := range links {
+		if link.Type() == "bridge" {
+			bridges = append(bridges, bridge{name: link.Attrs().Name, ownAddresses: listBridgeAddresses(link.Attrs(), links)})
 		}
-		found := bridge{linkIndex: candidate.Attrs().Index}
-		for _, link := range links {
-			attributes := link.Attrs()
-			isOwnPort := attributes.MasterIndex == found.linkIndex && !slices.Contains([]string{"veth", "tuntap"}, link.Type())
-			isOwn := link == candidate || isOwnPort || attributes.ParentIndex == found.linkIndex
-			if isOwn && len(attributes.HardwareAddr) == ethernetAddressSize {
-				found.ownAddresses = append(found.ownAddresses, attributes.HardwareAddr)
-			}
-		}
-		bridges = append(bridges, found)
 	}
 	return bridges
+}
+
+// listBridgeAddresses includes the addresses of guests' ports, which change with each container, only if the bridge has inherited one.
+// Such a bridge takes its lowest port's address, and the guests keep routing to the previous one.
+func listBridgeAddresses(master *netlink.LinkAttrs, links []netlink.Link) []net.HardwareAddr {
+	// maxGuestPortCount keeps a rule of passBridgedFrames below the kernel's limit of 128 expressions.
+	const ethernetAddressSize, maxGuestPortCount = 6, 16
+	var own, guestPorts []net.HardwareAddr
+	for _, link := range links {
+		attributes := link.Attrs()
+		isPort := attributes.MasterIndex == master.Index
+		switch {
+		case len(attributes.HardwareAddr) != ethernetAddressSize:
+		case isPort && slices.Contains([]string{"veth", "tuntap"}, link.Type()):
+			guestPorts = append(guestPorts, attributes.HardwareAddr)
+		case isPort || attributes.Index == master.Index || attributes.ParentIndex == master.Index:
+			own = append(own, attributes.HardwareAddr)
+		}
+	}
+	slices.SortFunc(guestPorts, slices.Compare)
+	if _, isInherited := slices.BinarySearchFunc(guestPorts, master.HardwareAddr, slices.Compare); isInherited {
+		own = append(own, guestPorts[:min(len(guestPorts), maxGuestPortCount)]...)
+	}
+	slices.SortFunc(own, slices.Compare)
+	return slices.CompactFunc(own, slices.Equal)
 }
 
 // passBridgedFrames makes chain accept the frames for other machines. br_netfilter overwrites their packet type.
 func passBridgedFrames(chain *ruleChain, bridges []bridge) {
 	for _, current := range bridges {
-		rule := slices.Concat(loadMeta(expr.MetaKeyIIF).equals(encodeNative(uint32(current.linkIndex))...),
+		rule := slices.Concat(loadMeta(expr.MetaKeyIIFNAME).equals(encodeInterfaceName(current.name)...),
 			loadMeta(expr.MetaKeyIIFTYPE).equals(binary.NativeEndian.AppendUint16(nil, unix.ARPHRD_ETHER)...))
 		for _, own := range current.ownAddresses {
 			loadDestination := statement{&expr.Payload{DestRegister: register, Base: expr.PayloadBaseLLHeader, Len: uint32(len(own))}}

@@ -21,6 +21,7 @@ func newDNSSocket(conn *net.UDPConn) *dnsSocket {
 	// The call for the other IP version fails.
 	_ = ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
 	_ = ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
+	allowFragmentation(conn)
 	return &dnsSocket{conn, append(ipv4.NewControlMessage(ipv4.FlagDst), ipv6.NewControlMessage(ipv6.FlagDst)...)}
 }
 

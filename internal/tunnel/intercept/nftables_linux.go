@@ -170,6 +170,12 @@ func encodeNative(value uint32) []byte { return binary.NativeEndian.AppendUint32
 
 func encodeBigEndian(port uint16) []byte { return binary.BigEndian.AppendUint16(nil, port) }
 
+func encodeInterfaceName(name string) []byte {
+	padded := make([]byte, unix.IFNAMSIZ)
+	copy(padded, name)
+	return padded
+}
+
 // ruleChain is a chain with its rules.
 type ruleChain struct {
 	nftables.Chain

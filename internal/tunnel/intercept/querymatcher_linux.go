@@ -11,7 +11,11 @@ import (
 )
 
 // These are from the start of the UDP header.
-const queryFlagsOffset, questionCountOffset = 8 + 2, 8 + 4
+const (
+	queryFlagsOffset, questionCountOffset       = 8 + 2, 8 + 4
+	authorityCountOffset, additionalCountOffset = 8 + 8, 8 + 10
+	firstLabelOffset                            = 8 + 12
+)
 
 // queryMatcher describes the packets that are DNS queries for one tunnel to inspect: all to port 53, and those to the
 // system's name servers on other ports. Its redirectTables and its refusalTable share it.
@@ -25,6 +29,24 @@ type queryMatcher struct {
 	// forwardedFamilies holds the IP versions in which the machine forwards packets.
 	forwardedFamilies []ipVersion
 	bridges           []bridge
+}
+
+// listServerPorts returns every destination port that a query can have.
+func (m queryMatcher) listServerPorts() []uint16 {
+	ports := []uint16{dnsPort}
+	for _, server := range m.servers {
+		ports = appendMissing(ports, server.Port())
+	}
+	return ports
+}
+
+// matchOtherUDPPorts matches the datagrams to none of listServerPorts.
+func (m queryMatcher) matchOtherUDPPorts() statement {
+	match := matchProtocol(unix.IPPROTO_UDP)
+	for _, port := range m.listServerPorts() {
+		match = append(match, loadTransportBytes(destinationPortOffset, 2).compare(expr.CmpOpNeq, encodeBigEndian(port))...)
+	}
+	return match
 }
 
 // actionFunc returns the end of a rule for the queries of an IP version and a transport protocol, or nil for no rule.
@@ -57,9 +79,12 @@ func addServerRules(chain *ruleChain, server netip.AddrPort, getAction actionFun
 
 // addPortRules adds the rules for the queries to port 53 that meet conditions. Replies and other protocols on that UDP port pass.
 func addPortRules(chain *ruleChain, families []ipVersion, getAction actionFunc, conditions ...statement) {
-	const responseFlag = 0x80
-	// The third byte starts the count of answers.
-	isQuery := slices.Concat(matchTransportBits(queryFlagsOffset, responseFlag, 0), loadTransportBytes(questionCountOffset, 3).equals(0, 1, 0))
+	const responseFlag, labelTypeMask = 0x80, 0xc0
+	// A query has one question, which starts with an uncompressed label, and under 256 records in each other section.
+	// The third byte at questionCountOffset starts the count of answers.
+	isQuery := slices.Concat(matchTransportBits(queryFlagsOffset, responseFlag, 0), loadTransportBytes(questionCountOffset, 3).equals(0, 1, 0),
+		loadTransportBytes(authorityCountOffset, 1).equals(0), loadTransportBytes(additionalCountOffset, 1).equals(0),
+		matchTransportBits(firstLabelOffset, labelTypeMask, 0))
 	for _, family := range families {
 		isFamily := slices.Concat(matchFamily(family), slices.Concat(conditions...))
 		if action := getAction(family, unix.IPPROTO_UDP); action != nil {
@@ -102,7 +127,8 @@ func (m queryMatcher) newChains(nameFormat string, chainType nftables.ChainType,
 func (m queryMatcher) newUntranslatedChains(nameFormat string, priority nftables.ChainPriority) chainPair {
 	chains := m.newChains(nameFormat, nftables.ChainTypeFilter, priority)
 	chains.addRule(loadConntrack(expr.CtKeySTATUS).hasBits(destinationNATStatus, destinationNATStatus), applyVerdict(expr.VerdictAccept))
-	// A probe keeps its destination.
+	// A probe keeps its destination. Over UDP, its zone identifies it after another ruleset has overwritten its mark.
+	chains.prerouting.addRule(matchProtocol(unix.IPPROTO_UDP), matchZone(probeZone), applyVerdict(expr.VerdictAccept))
 	chains.prerouting.addRule(matchConnectionMark(redirectedMark), applyVerdict(expr.VerdictAccept))
 	return chains
 }
@@ -122,8 +148,6 @@ func (m queryMatcher) addOutputRules(chain *ruleChain, getAction actionFunc) {
 // getExemptAction serves the addresses in m.exempt.
 func (m queryMatcher) addPreroutingRules(chain *ruleChain, getExemptAction, getAction actionFunc) {
 	outputName := statement{&expr.Fib{Register: register, FlagDADDR: true, FlagMARK: true, ResultOIFNAME: true}}
-	paddedName := make([]byte, unix.IFNAMSIZ)
-	copy(paddedName, m.interfaceName)
 	isQuery := loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...)
 	chain.addRule(isQuery, loadDestinationType().compare(expr.CmpOpNeq, encodeNative(unix.RTN_UNICAST)), applyVerdict(expr.VerdictAccept))
 	for _, entry := range m.exempt {
@@ -133,7 +157,7 @@ func (m queryMatcher) addPreroutingRules(chain *ruleChain, getExemptAction, getA
 	}
 	// This lookup has no ports, so only outboundMark makes it reach routingTable.
 	clearMark := setPacketMark(outboundMark, 0)
-	chain.addRule(isQuery, setPacketMark(outboundMark, outboundMark), outputName.equals(paddedName...), clearMark, applyVerdict(expr.VerdictAccept))
+	chain.addRule(isQuery, setPacketMark(outboundMark, outboundMark), outputName.equals(encodeInterfaceName(m.interfaceName)...), clearMark, applyVerdict(expr.VerdictAccept))
 	chain.addRule(isQuery, clearMark)
 	addPortRules(chain, m.forwardedFamilies, getAction)
 }

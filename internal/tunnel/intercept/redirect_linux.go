@@ -150,6 +150,9 @@ func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ru
 	lease, isLeaseExpired, renewal := r.buildLease(expected.rank)
 	zoning := expected.newChains("zone_%s", nftables.ChainTypeFilter, expected.rank.getZonePriority(r.stage))
 	translation := expected.newChains("%s", nftables.ChainTypeNAT, expected.rank.getPriority(r.stage))
+	// Another ruleset may use the number of a conntrackZone for its own flows.
+	passOtherPorts := append(expected.matchOtherUDPPorts(), applyVerdict(expr.VerdictAccept)...)
+	translation.addRule(passOtherPorts)
 	var deviceServers map[ipVersion]netip.Addr
 	if expected.readsDevice {
 		deviceServers = map[ipVersion]netip.Addr{ipVersion4: r.options.getDNSAddress(), ipVersion6: r.options.getDNSIPv6Address()}
@@ -158,6 +161,7 @@ func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ru
 	for _, family := range expected.forwardedFamilies {
 		paths[family] = newForwardedQueryPaths(family, expected.rank.getPriority(r.stage)-rank(0).getPriority(tunnelStage))
 		paths[family].forward.addRule(isLeaseExpired, applyVerdict(expr.VerdictAccept))
+		paths[family].forward.addRule(matchZone(probeZone), passOtherPorts)
 		passBridgedFrames(paths[family].forward, expected.bridges)
 		pathSets, pathChains := paths[family].build(translation.prerouting, deviceServers[family], r.options.getDeviceZone(), expected.ports)
 		sets, chains = append(sets, pathSets...), append(chains, pathChains...)
@@ -263,10 +267,7 @@ func buildOriginalDestinationChains(expected redirect) []*ruleChain {
 	loadTuple := func(key expr.CtKey, direction uint32) statement {
 		return statement{&expr.Ct{Key: key, Register: register, Direction: direction}}
 	}
-	serverPorts := []uint16{dnsPort}
-	for _, server := range expected.servers {
-		serverPorts = appendMissing(serverPorts, server.Port())
-	}
+	serverPorts := expected.listServerPorts()
 	for _, family := range ipVersions {
 		setDestination := func(loadAddress statement, port uint16) statement {
 			return slices.Concat(loadConstant(encodeBigEndian(port)).writePayload(expr.PayloadBaseTransportHeader, destinationPortOffset, 2),

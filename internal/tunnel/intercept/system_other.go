@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"runtime"
 )
@@ -28,6 +29,8 @@ func findOriginalDestination(string, conntrackZone, netip.AddrPort, netip.AddrPo
 }
 
 func (*dnsService) serveQueryLog(*dnsSocket, uint16) io.Closer { return nil }
+
+func allowFragmentation(*net.UDPConn) {}
 
 func prepareOwnSocket(uintptr, bool) (localPort uint16) { return 0 }
 
