@@ -184,3 +184,17 @@ func TestKnownIssueStrictReversePathFilterDropsRepliesOfPolicyRoute(t *testing.T
 	}
 	t.Skip("expected failure: rp_filter=1 drops the reply to a query that the tunnel repeats on a policy route")
 }
+
+func TestKnownIssueSearchOfMasqueradedDeviceGetsPublicAddress(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.laptop.require(`nft 'table ip site { chain translate { type nat hook postrouting priority srcnat; ip saddr 192.168.50.0/24 oifname != scanner masquerade; }; }'`)
+	// The name server has an address for every name in this search domain.
+	requireNoError(t, os.WriteFile(s.scanner.resolvConfPath, []byte("nameserver 10.99.1.1\nsearch hall.example\n"), 0))
+	s.startTunnel("tunnel").Stop()
+	waitUntil(t, convergenceTimeout, "the known issue shows", func() error { return s.scanner.checkOutput("getent ahostsv4 wms.corp.example", publicAddress) })
+	t.Skip("expected failure: beside a stopped tunnel, a masqueraded device's search for a covered name reaches a wildcard record")
+}
