@@ -35,9 +35,9 @@ type Channel struct {
 
 	// timer runs while the answer to a dial, on any circuit, or a segment is expected. period is the last pause between
 	// two segments, and burstLength counts those since then, the last of them at receivedAt.
-	timer       clock.Timer
-	receivedAt  clock.Instant
-	period time.Duration
+	timer      clock.Timer
+	receivedAt clock.Instant
+	period     time.Duration
 	// writeDelay is how long after a segment the application first wrote. It is 0 from the next segment that is not urgent.
 	writeDelay  time.Duration
 	burstLength uint8
