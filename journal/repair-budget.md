@@ -62,6 +62,7 @@ Region fires on 32 cores, one run each. The runs marked * were on a host that wi
 |---|---|---|---|---|
 | 0.3, 550913 | 817368fd* | VOID | 9,963 | 9,412 |
 | 0.3, 550913 | d0030f0a | FAIL | 1,101 | 1,293 |
+| 0.3, 550913 | 8b467f66, the same mechanisms | FAIL | 48 | 0 |
 | 0.33, 550914, first 72 s | v0.4.1* | VOID | 8,211 | 10,869 |
 | 0.33, 550914, first 72 s | this change, with counters | VOID | 478 | 11 |
 | 0.35, 550914 | d0030f0a | VOID | 377 | 1,265 |
@@ -70,7 +71,7 @@ The data-center fire at 0.2 (seed 550915) passed with no failed connect. **The r
 
 ## Cost
 
-A route or ingress that dies just after late answers is left up to 4 s later. In the run at 0.3, the gap after a silent transit router's death had a median of 776 ms, against 293 ms before. At 0.33 it was 279 ms, against 238 ms for v0.4.1.
+A route or ingress that dies just after late answers is left up to 4 s later. In the two runs at 0.3, the gap after a silent transit router's death had a median of 776 and 222 ms, against 293 ms before. At 0.33 it was 279 ms, against 238 ms for v0.4.1.
 A tester paused a host for 1.5 s, and its client then needed 1.6 s to leave a silent ingress, not 0.15 s (`TestKnownIssueLateAnswerDelaysLeavingSilentIngress`). The check of the ingress could ignore one peer's tolerance, at the price of a ping for each late exchange.
 When a transit router and an egress failed together, streams stalled for up to 3.0 s, against 1.3 s. The likely cause is the fourfold backoff after an unanswered probe.
 

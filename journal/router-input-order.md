@@ -19,10 +19,14 @@ The figures are how long it then serves under half of the dials (limit 8 s), and
 | At most 32 devices' reads for each processor | 5 s, 3.6 s | Passed |
 | A device's ping also sheds its expired opens | 3 s, 2.9 s | Passed |
 
+The workload `flood` has 2,000 devices that each send 100 datagrams a second through an ingress with two cores. Other devices' echoes and dials must take under 2 s.
+With the first gate the longest took 339 ms. After the last step above it took 3.2 and 3.9 s, which went unseen for an hour because only the other workload was repeated.
+A slot lasted for a whole read, and a quiet device waited for the backlog of every busy one. With 16 frames in a turn it took 739 ms, and the first workload gave 2 s and 4.3 s (one run each).
+
 ## The choice
 
 - `driver.ReaderGroup`: at most one reader of clients' frames and one of hosts' frames waits for the lock.
-- `transport.ReadSlots`: the other readers wait on a channel, not in the run queue. A reader gives up its slot before anything that can block on its peer.
+- `transport.ReadSlots`: the other readers wait on a channel, not in the run queue. A reader gives up its slot after 16 frames, and before anything that can block on its peer.
 - A router's timers hold the lock for a bounded time, as an endpoint's already did. `Node.Advance` is gone.
 
 One loop that polls every socket would give exact control of the order. It would also replace the TLS readers, so it was not tried.

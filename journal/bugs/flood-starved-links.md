@@ -6,6 +6,6 @@
 
 **Cause.** The reader of a link or a controller had the share of one device, at the router's lock and at the processor.
 
-**Fix.** [The order of a router's input](../router-input-order.md). The longest pause of an established stream was 339 ms in one run, with the first version of the gate. In a tester's flood, a revocation took effect within 0.3 s.
+**Fix.** [The order of a router's input](../router-input-order.md). The longest pause of an established stream was 739 ms in one run. In a tester's flood, a revocation took effect within 0.3 s.
 
 **Tests.** `TestOneReaderOfGroupWaitsForLock`, `read_slots_test.go`.

@@ -6,6 +6,6 @@
 
 **Cause.** Every budget of probes belonged to one device, stream or listener. Lateness that all of them shared spent all of those budgets at once, and the extra frames kept the network late.
 
-**Fix.** [Late answers lengthen timeouts](../repair-budget.md). It is partial: the fire still fails, with hundreds of stalls.
+**Fix.** [Late answers lengthen timeouts](../repair-budget.md). It is partial: the fire still fails, with 48 to 1,100 stalls.
 
 **Tests.** `TestLatenessAddsBoundedShareOfFrames`, `TestIngressForwardsFewRepairsWhileAnswersAreLate`.

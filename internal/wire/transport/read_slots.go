@@ -2,8 +2,12 @@ package transport
 
 import "runtime"
 
-// readSlotsPerProcessor readers can share a write, and delay another goroutine by a few milliseconds.
-const readSlotsPerProcessor = 32
+const (
+	// readSlotsPerProcessor readers can share a write, and delay another goroutine by a few milliseconds.
+	readSlotsPerProcessor = 32
+	// maxSlotFrameCount frames end a reader's turn. One read can hold thousands, and a quiet connection waits for a turn of every busy one.
+	maxSlotFrameCount = 16
+)
 
 // ReadSlots bounds the readers of a set of connections that handle a read at once. The others wait in order of arrival.
 //
@@ -28,6 +32,17 @@ func (s *socket) acquireSlot() {
 	if s.slots != nil {
 		s.slots <- struct{}{}
 		s.hasSlot.Store(true)
+		s.slotFrameCount = 0
+	}
+}
+
+// countSlotFrame follows each frame that the main connection's reader has handled.
+func (c *Conn) countSlotFrame() {
+	s := c.socket
+	if s.slotFrameCount++; s.slots != nil && s.slotFrameCount >= maxSlotFrameCount {
+		c.reader.batch.Flush()
+		s.releaseSlot()
+		s.acquireSlot()
 	}
 }
 

@@ -43,3 +43,35 @@ func TestReadSlotsBoundReadersAndOutlastNone(t *testing.T) {
 		t.Errorf("held_count=%d handled_count=%d after the readers' end, expected 0 and %d", len(slots), handledCount.Load(), connectionCount)
 	}
 }
+
+func TestBusyReaderGivesUpSlotWithinOneRead(t *testing.T) {
+	const frameCount = 8 * maxSlotFrameCount
+	slots, limits := make(ReadSlots, 1), Limits{MaxFrameSize: 1 << 10, MaxQueueSize: 1 << 20}
+	sender, receiver := connectPair(t, limits)
+	receiver.UseReadSlots(slots)
+	var batch Batch
+	for range frameCount {
+		mustSucceed(t, sender.Send(&batch, protocol.Flow{}, protocol.FrameChannel, 0, []byte("frame")))
+	}
+	batch.Flush()
+
+	// Each frame gives another reader the time to ask for the slot.
+	handledCount, overtakenAt := 0, make(chan int, 1)
+	_ = receiver.ReadFrames(func(Frame) error {
+		if handledCount++; handledCount == 1 {
+			go func() {
+				slots <- struct{}{}
+				overtakenAt <- handledCount
+				<-slots
+			}()
+		}
+		if handledCount == frameCount {
+			return net.ErrClosed
+		}
+		time.Sleep(2 * time.Millisecond)
+		return nil
+	})
+	if count := <-overtakenAt; count == frameCount {
+		t.Errorf("the other reader waited for all of frame_count=%d", count)
+	}
+}

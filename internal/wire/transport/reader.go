@@ -96,6 +96,7 @@ func (c *Conn) ReadFrames(handleFrame func(Frame) error) (err error) {
 		var frame Frame
 		if frame, err = c.ReadFrame(); err == nil {
 			err = handleFrame(frame)
+			c.countSlotFrame()
 		}
 	}
 	c.reader.batch.Flush()

@@ -73,6 +73,8 @@ type socket struct {
 	// slots is nil unless Conn.UseReadSlots was called. hasSlot says that the reader holds one.
 	slots   ReadSlots
 	hasSlot atomic.Bool
+	// slotFrameCount counts the frames that the reader has handled with that slot.
+	slotFrameCount uint8
 
 	// mutex guards unflushed, because TLS also writes from its Read, which then waits for a blocked flush. It is a leaf in every lock order.
 	mutex     sync.Mutex
