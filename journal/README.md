@@ -126,6 +126,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Choosing a listener by measured delay](slow-listeners.md)
 - [Leaving slow routers, links and controllers](slow-paths.md)
 - [A router that other programs starve](starved-router.md)
+- [Late answers lengthen timeouts](repair-budget.md)
+- [The order of a router's input](router-input-order.md)
 
 ## Transport
 
@@ -209,6 +211,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Two test targets, and one queue for the slow tests](test-targets.md)
 - [The tests of upgrade and conversion in CI](upgrade-tests-in-ci.md)
 - [A second review of changed tests](test-reviews.md)
+- [Existing tests that changed for v0.5.1](changed-tests-v0.5.1.md)
 - [A review by reading, random input and fuzzing](code-review.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 
