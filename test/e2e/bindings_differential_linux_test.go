@@ -164,6 +164,8 @@ func TestBindingForPythonMatchesSocket(t *testing.T) {
 		"exit_after_close_before_files":           endsWithEOF,
 		"exit_in_client_after_close_before_files": endsWithEOF,
 		"collect_after_close_before_reader":       endsWithEOF,
+		"collect_after_close_before_writer":       endsWithEOF,
+		"return_after_close_beside_idle_pool":     endsWithEOF,
 		"exit_after_write_that_follows_close":     endsWithReportedReset,
 		"exit_during_join_of_threads":             endsWithReportedReset,
 		"close_generator_in_with":                 endsWithReportedReset,

@@ -77,6 +77,10 @@ class Connection(_Socket):
         self._is_closing = self._is_unfinished = self._is_reset_reported = False
         # This is set while only its files keep a closed connection open, and nothing has been written since the close.
         self._is_complete = False
+        # This is set in place of _is_complete if another thread that had written was alive at the close.
+        self._is_complete_after_join = False
+        # The IDs of the output files that were written to since their last flush, and of the raw files that the program may have wrapped.
+        self._unflushed_file_ids: set[int] = set()
         # This is the thread that has written, until _has_several_writers.
         self._writer: threading.Thread | None = None
         self._has_several_writers = False
@@ -125,6 +129,7 @@ class Connection(_Socket):
     def _record_writer(self) -> bool:
         """Returns whether the exit has begun, from when on a file must not hold data back."""
         thread = threading.current_thread()
+        self._is_complete_after_join = False
         if self._writer is None:
             self._writer = thread
             _USED_CONNECTIONS[self._handle] = self
@@ -175,7 +180,7 @@ class Connection(_Socket):
         """A program that has run to its end has finished what only its main thread wrote. Another thread may be in mid-stream."""
         is_finished = not self._is_unfinished and (self._is_complete or _has_main_returned and self._is_only_writer(threading.main_thread()))
         # os._exit flushes no file, and the collector may finalize a raw file before its buffer.
-        is_finished = is_finished and (_is_exiting or not self._has_open_output_file())
+        is_finished = is_finished and (_is_exiting or not self._has_open_output_file() or not self._unflushed_file_ids)
         # The collector runs the finalizer before it closes the files, the last of which ends a finished connection.
         self._finalized_handles[0] = 0 if is_finished else self._handle
         if not _library.is_forked():
@@ -183,12 +188,15 @@ class Connection(_Socket):
                 _library.call("set_closed_at_exit", self._handle, is_finished)
 
     def _prepare_for_exit(self) -> None:
+        if self._is_complete_after_join and not self._has_other_live_writer():
+            self._is_complete = True
         if self._is_complete or self._is_only_writer(threading.main_thread()):
             self._flush_files(_EXIT_FLUSH_TIMEOUT)
         self._update_exit_action()
 
     def _release_file(self, file_id: int) -> None:
         self._open_files.pop(file_id, None)
+        self._unflushed_file_ids.discard(file_id)
         # The interpreter's finalization closes every file, whether or not the program has finished with it.
         if sys.is_finalizing():
             self._update_exit_action()
@@ -218,6 +226,7 @@ class Connection(_Socket):
             return
         # An output file that nothing has written to, or that another thread uses, is in mid-stream.
         self._is_complete = not self._has_open_output_file() or self._writer is not None and not self._has_other_live_writer()
+        self._is_complete_after_join = not self._is_complete and self._writer is not None
         _USED_CONNECTIONS[self._handle] = self
         if _is_exiting:
             self._prepare_for_exit()

@@ -6,7 +6,7 @@ import ctypes
 import errno
 import io
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any
 
 from ._cancellation import Deadline
@@ -32,12 +32,23 @@ def open_file(connection: Connection, mode: str, buffering: int, encoding: str, 
         file = _Writer(raw, size) if mode == "wb" else _Reader(raw)
     if "w" in mode and raw.is_buffered:
         connection._output_files.add(file)
+    connection._unflushed_file_ids.discard(id(raw))
     return file  # type: ignore[no-any-return]
 
 
 def has_unfinished_write(file: Any) -> bool:
     """Reports whether a thread is inside the raw write of a buffered output file, or the last such write has failed."""
     return bool(getattr(file, "buffer", file).raw._has_failed)
+
+
+def _flush_file(file: object, connection: Connection, flush: Callable[[], None]) -> None:
+    """Discards the ID of file before the flush, so that a concurrent write adds it again."""
+    try:
+        connection._unflushed_file_ids.discard(id(file))
+        flush()
+    except BaseException:
+        connection._unflushed_file_ids.add(id(file))
+        raise
 
 
 class RawFile(io.RawIOBase):
@@ -52,6 +63,9 @@ class RawFile(io.RawIOBase):
         return not self._is_writable
 
     def writable(self) -> bool:
+        # The constructors of io.TextIOWrapper and io.BufferedWriter call this, and their buffers cannot be inspected.
+        if self._is_writable:
+            self.connection._unflushed_file_ids.add(id(self))
         return self._is_writable
 
     def _begin_transfer(self) -> None:
@@ -96,11 +110,17 @@ class _Writer(io.BufferedWriter):
     raw: RawFile
 
     def write(self, data: Any) -> int:
-        if not self.raw.connection._record_writer():
-            return super().write(data)
-        count = super().write(data)
-        self.flush()
+        is_exiting = self.raw.connection._record_writer()
+        try:
+            count = super().write(data)
+        finally:
+            self.raw.connection._unflushed_file_ids.add(id(self))
+        if is_exiting:
+            self.flush()
         return count
+
+    def flush(self) -> None:
+        _flush_file(self, self.raw.connection, super().flush)
 
 
 class _TextWriter(io.TextIOWrapper):
@@ -109,7 +129,13 @@ class _TextWriter(io.TextIOWrapper):
     def write(self, text: str) -> int:
         if self.buffer.raw.connection._record_writer() and not self.write_through:
             self.reconfigure(write_through=True)
-        return super().write(text)
+        try:
+            return super().write(text)
+        finally:
+            self.buffer.raw.connection._unflushed_file_ids.add(id(self))
+
+    def flush(self) -> None:
+        _flush_file(self, self.buffer.raw.connection, super().flush)
 
 
 class _Reader(io.BufferedIOBase):

@@ -20,6 +20,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 # Like logging's, this function is registered before any of the binding, and so runs after them.
@@ -265,6 +266,25 @@ def collect_after_close_before_reader() -> None:
         connection.sendall(DATA)
     del connection, cycle
     gc.collect()
+
+
+def collect_after_close_before_writer() -> None:
+    with connect() as connection:
+        cycle = [connection.makefile("wb")]
+        cycle.append(cycle)
+        cycle[0].write(DATA)
+        cycle[0].flush()
+    del connection, cycle
+    gc.collect()
+
+
+def return_after_close_beside_idle_pool() -> None:
+    pool = ThreadPoolExecutor(1)
+    with connect() as connection:
+        file = connection.makefile("wb")
+        KEPT.extend([pool, file])
+        pool.submit(file.write, DATA).result()
+        pool.submit(file.flush).result()
 
 
 def exit_after_write_that_follows_close() -> None:
