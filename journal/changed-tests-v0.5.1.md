@@ -2,8 +2,8 @@
 
 **Rule.** When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and somebody who did not write the change checks it.
 
-**Method.** The checker is a model helper that wrote none of these changes. It read the diff from 8a3d2f00 to 3a46e4e6 of every test file that lost a line, and the lines that were added inside existing tests.
-It ran only two experiments, named below. "Checked by a tester" marks the verdict of another model helper, given at c3f34d85.
+**Method.** The checker is a model that wrote none of these changes. It read the diff from 8a3d2f00 to 3a46e4e6 of every test file that lost a line, and the lines that were added inside existing tests.
+It ran only two experiments, named below. "Checked by a tester" marks the verdict of another model, given at c3f34d85.
 
 **Result.** No test file was deleted, and no timeout or bound was raised. Five tests are weaker: one by an omission, and four because a fix changed the behavior.
 
