@@ -27,11 +27,13 @@ func (f *fakeController) Backup(_ context.Context, request *apiv1.BackupRequest,
 }
 
 func TestBackupFailsOverAndKeepsEveryBlock(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	fakes[0].status.Index, fakes[0].status.PendingBlocks = 1, []string{"block,"}
-	fakes[0].setResult(0, apierror.New(apierror.LeaseExpired, "expired"))
-	var backup strings.Builder
-	if err := openClient(t, identityFile).Backup(t.Context(), &backup); err != nil || backup.String() != "block,snapshot" {
-		t.Errorf("backup=%q error=%v, expected the expired controller's block and the other's snapshot", backup.String(), err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		fakes[0].status.Index, fakes[0].status.PendingBlocks = 1, []string{"block,"}
+		fakes[0].setResult(0, apierror.New(apierror.LeaseExpired, "expired"))
+		var backup strings.Builder
+		if err := openClient(t, identityFile).Backup(t.Context(), &backup); err != nil || backup.String() != "block,snapshot" {
+			t.Errorf("backup=%q error=%v, expected the expired controller's block and the other's snapshot", backup.String(), err)
+		}
+	})
 }

@@ -154,13 +154,12 @@ func (f *fakeController) ListCircuits(_ context.Context, request *apiv1.ListRunt
 	return response, nil
 }
 
-// startFakes returns the controllers and an identity file that lists them.
+// startFakes returns the controllers and an identity file that lists them. Call it within runInBubble.
 func startFakes(t *testing.T, count int) ([]*fakeController, string) {
-	t.Parallel()
 	controller := must(must(pki.NewRoot(time.Now())).IssueController(1, "c1", nil, time.Now()))
 	fakes := make([]*fakeController, count)
 	for index := range fakes {
-		listener, mux := must(net.Listen("tcp", "127.0.0.1:0")), http.NewServeMux()
+		listener, mux := listenInMemory(), http.NewServeMux()
 		fake := &fakeController{address: listener.Addr().String(), server: &http.Server{Handler: mux}}
 		fake.setResult(1, nil)
 		mux.HandleFunc("/healthz", func(writer http.ResponseWriter, request *http.Request) {
@@ -193,7 +192,7 @@ func startFakes(t *testing.T, count int) ([]*fakeController, string) {
 }
 
 func openClient(t *testing.T, identityFile string) *Client {
-	c := must(Open(identityFile, Options{}))
+	c := must(Open(identityFile, Options{Network: memoryNetwork{}}))
 	t.Cleanup(func() {
 		if err := c.Close(); err != nil {
 			t.Error(err)
@@ -217,25 +216,27 @@ func requireWriteCode(t *testing.T, c *Client, requestID string, expected apierr
 }
 
 func TestSilentAndDeadControllersReceiveNoWrite(t *testing.T) {
-	fakes, identityFile := startFakes(t, 3)
-	warm := openClient(t, identityFile)
-	connectAll(warm)
-	warm.pool.preferred.Store(warm.pool.listEndpoints()[0])
-	must(warm.List(t.Context(), &apiv1.ListRequest{}))
-	fakes[0].silent.Store(true)
-	_ = fakes[1].server.Close()
-	fakes[2].setResult(0, apierror.NoQuorum)
-	requireWriteCode(t, warm, "warm", apierror.NoQuorum)
-	requireWriteCode(t, openClient(t, identityFile), "cold", apierror.NoQuorum)
-	if received, _ := fakes[0].listRequests(); slices.Contains(received, "warm") || slices.Contains(received, "cold") {
-		t.Errorf("the silent controller received %q", received)
-	}
-	_ = fakes[2].server.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	if _, err := openClient(t, identityFile).Apply(ctx, &apiv1.ApplyRequest{}); !errors.Is(err, apierror.Unavailable) {
-		t.Errorf("error = %v, expected UNAVAILABLE for a write that was never sent", err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 3)
+		warm := openClient(t, identityFile)
+		connectAll(warm)
+		warm.pool.preferred.Store(warm.pool.listEndpoints()[0])
+		must(warm.List(t.Context(), &apiv1.ListRequest{}))
+		fakes[0].silent.Store(true)
+		_ = fakes[1].server.Close()
+		fakes[2].setResult(0, apierror.NoQuorum)
+		requireWriteCode(t, warm, "warm", apierror.NoQuorum)
+		requireWriteCode(t, openClient(t, identityFile), "cold", apierror.NoQuorum)
+		if received, _ := fakes[0].listRequests(); slices.Contains(received, "warm") || slices.Contains(received, "cold") {
+			t.Errorf("the silent controller received %q", received)
+		}
+		_ = fakes[2].server.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		if _, err := openClient(t, identityFile).Apply(ctx, &apiv1.ApplyRequest{}); !errors.Is(err, apierror.Unavailable) {
+			t.Errorf("error = %v, expected UNAVAILABLE for a write that was never sent", err)
+		}
+	})
 }
 
 func TestWriteToAControllerThatFallsSilent(t *testing.T) {
@@ -249,40 +250,44 @@ func TestWriteToAControllerThatFallsSilent(t *testing.T) {
 		"second reports the rejection": {apierror.New(apierror.Conflict, "rejected").WithIndex(7), apierror.Conflict},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fakes, identityFile := startFakes(t, 2)
-			var isFirst atomic.Bool
-			for _, fake := range fakes {
-				fake.setAnswer(func() (uint64, error) {
-					fake.silent.Store(isFirst.CompareAndSwap(false, true))
-					return 7, testCase.secondAnswer
-				})
-			}
-			c := openClient(t, identityFile)
-			connectAll(c)
-			requireWriteCode(t, c, "", testCase.expected)
-			first, _ := fakes[0].listRequests()
-			if second, _ := fakes[1].listRequests(); len(first) != 1 || first[0] == "" || !slices.Equal(first, second) {
-				t.Errorf("request IDs = %q and %q, expected one equal ID", first, second)
-			}
+			runInBubble(t, func(t *testing.T) {
+				fakes, identityFile := startFakes(t, 2)
+				var isFirst atomic.Bool
+				for _, fake := range fakes {
+					fake.setAnswer(func() (uint64, error) {
+						fake.silent.Store(isFirst.CompareAndSwap(false, true))
+						return 7, testCase.secondAnswer
+					})
+				}
+				c := openClient(t, identityFile)
+				connectAll(c)
+				requireWriteCode(t, c, "", testCase.expected)
+				first, _ := fakes[0].listRequests()
+				if second, _ := fakes[1].listRequests(); len(first) != 1 || first[0] == "" || !slices.Equal(first, second) {
+					t.Errorf("request IDs = %q and %q, expected one equal ID", first, second)
+				}
+			})
 		})
 	}
 }
 
 func TestRefusedReadDoesNotWaitForASilentController(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	var isFirst atomic.Bool
-	for _, fake := range fakes {
-		fake.setAnswer(func() (uint64, error) {
-			fake.silent.Store(isFirst.CompareAndSwap(false, true))
-			return 0, apierror.NoQuorum
-		})
-	}
-	c := openClient(t, identityFile)
-	connectAll(c)
-	start := time.Now()
-	if _, err := c.List(t.Context(), &apiv1.ListRequest{Linearizable: true}); !errors.Is(err, apierror.NoQuorum) || time.Since(start) >= connectionTimeout {
-		t.Errorf("error = %v after %s, expected NO_QUORUM before the silent connection times out", err, time.Since(start))
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		var isFirst atomic.Bool
+		for _, fake := range fakes {
+			fake.setAnswer(func() (uint64, error) {
+				fake.silent.Store(isFirst.CompareAndSwap(false, true))
+				return 0, apierror.NoQuorum
+			})
+		}
+		c := openClient(t, identityFile)
+		connectAll(c)
+		start := time.Now()
+		if _, err := c.List(t.Context(), &apiv1.ListRequest{Linearizable: true}); !errors.Is(err, apierror.NoQuorum) || time.Since(start) >= quorumTimeout {
+			t.Errorf("error = %v after %s, expected NO_QUORUM before timeout=%s", err, time.Since(start), quorumTimeout)
+		}
+	})
 }
 
 func TestLinearizableReadThatLosesItsControllerHasADeadline(t *testing.T) {
@@ -291,107 +296,121 @@ func TestLinearizableReadThatLosesItsControllerHasADeadline(t *testing.T) {
 		"reset":  func(fake *fakeController) { _ = fake.server.Close() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			fakes, identityFile := startFakes(t, 2)
-			var killFirst sync.Once
-			for _, fake := range fakes {
-				fake.quorumLostAt.Store(new(time.Now()))
-				// No controller ever answers, so only the client's deadline ends the read.
-				fake.setAnswer(func() (uint64, error) {
-					killFirst.Do(func() { kill(fake) })
-					<-t.Context().Done()
-					return 1, nil
-				})
-			}
-			c := openClient(t, identityFile)
-			connectAll(c)
-			ctx, cancel := context.WithTimeout(t.Context(), connectionTimeout/2)
-			defer cancel()
-			if _, err := c.List(ctx, &apiv1.ListRequest{Linearizable: true}); !errors.Is(err, apierror.NoQuorum) || ctx.Err() != nil {
-				t.Errorf("error = %v, context error = %v, expected NO_QUORUM before the context's deadline", err, ctx.Err())
-			}
+			runInBubble(t, func(t *testing.T) {
+				fakes, identityFile := startFakes(t, 2)
+				var killFirst sync.Once
+				for _, fake := range fakes {
+					fake.quorumLostAt.Store(new(time.Now()))
+					// No controller ever answers, so only the client's deadline ends the read.
+					fake.setAnswer(func() (uint64, error) {
+						killFirst.Do(func() { kill(fake) })
+						<-t.Context().Done()
+						return 1, nil
+					})
+				}
+				c := openClient(t, identityFile)
+				connectAll(c)
+				ctx, cancel := context.WithTimeout(t.Context(), connectionTimeout/2)
+				defer cancel()
+				if _, err := c.List(ctx, &apiv1.ListRequest{Linearizable: true}); !errors.Is(err, apierror.NoQuorum) || ctx.Err() != nil {
+					t.Errorf("error = %v, context error = %v, expected NO_QUORUM before the context's deadline", err, ctx.Err())
+				}
+			})
 		})
 	}
 }
 
 func TestSlowLinearizableReadIsNotAbandoned(t *testing.T) {
-	fakes, identityFile := startFakes(t, 1)
-	fakes[0].setAnswer(func() (uint64, error) {
-		time.Sleep(2 * quorumTimeout)
-		return 1, nil
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 1)
+		fakes[0].setAnswer(func() (uint64, error) {
+			time.Sleep(2 * quorumTimeout)
+			return 1, nil
+		})
+		if _, err := openClient(t, identityFile).List(t.Context(), &apiv1.ListRequest{Linearizable: true}); err != nil {
+			t.Error(err)
+		}
 	})
-	if _, err := openClient(t, identityFile).List(t.Context(), &apiv1.ListRequest{Linearizable: true}); err != nil {
-		t.Error(err)
-	}
 }
 
 func TestSlowControllerIsNotAbandoned(t *testing.T) {
-	fakes, identityFile := startFakes(t, 1)
-	fakes[0].setAnswer(func() (uint64, error) {
-		time.Sleep(2 * quorumTimeout)
-		return 1, nil
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 1)
+		fakes[0].setAnswer(func() (uint64, error) {
+			time.Sleep(2 * quorumTimeout)
+			return 1, nil
+		})
+		requireWriteCode(t, openClient(t, identityFile), "large", 0)
 	})
-	requireWriteCode(t, openClient(t, identityFile), "large", 0)
 }
 
 func TestUnknownOutcomePersistsUntilLearned(t *testing.T) {
-	fakes, identityFile := startFakes(t, 1)
-	fakes[0].setResult(0, apierror.OutcomeUnknown)
-	requireWriteCode(t, openClient(t, identityFile), "a", apierror.OutcomeUnknown)
-	fakes[0].setResult(0, apierror.NoQuorum)
-	requireWriteCode(t, openClient(t, identityFile), "a", apierror.OutcomeUnknown)
-	requireWriteCode(t, openClient(t, identityFile), "b", apierror.NoQuorum)
-	fakes[0].setResult(5, nil)
-	requireWriteCode(t, openClient(t, identityFile), "a", 0)
-	if openClient(t, identityFile).state.isUnknown("a") {
-		t.Error("the outcome is still recorded as unknown")
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 1)
+		fakes[0].setResult(0, apierror.OutcomeUnknown)
+		requireWriteCode(t, openClient(t, identityFile), "a", apierror.OutcomeUnknown)
+		fakes[0].setResult(0, apierror.NoQuorum)
+		requireWriteCode(t, openClient(t, identityFile), "a", apierror.OutcomeUnknown)
+		requireWriteCode(t, openClient(t, identityFile), "b", apierror.NoQuorum)
+		fakes[0].setResult(5, nil)
+		requireWriteCode(t, openClient(t, identityFile), "a", 0)
+		if openClient(t, identityFile).state.isUnknown("a") {
+			t.Error("the outcome is still recorded as unknown")
+		}
+	})
 }
 
 func TestHighestIndexIsSharedThroughTheIdentityFile(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	first, second := openClient(t, identityFile), openClient(t, identityFile)
-	first.ObserveIndex(9)
-	second.ObserveIndex(4)
-	fakes[0].setResult(0, apierror.StaleReplica)
-	fakes[1].setResult(12, nil)
-	reader := openClient(t, identityFile)
-	connectAll(reader)
-	reader.pool.preferred.Store(reader.pool.listEndpoints()[0])
-	must(reader.List(t.Context(), &apiv1.ListRequest{}))
-	if _, minIndexes := fakes[1].listRequests(); !slices.Equal(minIndexes, []uint64{9}) {
-		t.Errorf("min_index = %d, expected [9]", minIndexes)
-	}
-	if index := openClient(t, identityFile).Index(); index != 12 {
-		t.Errorf("index = %d, expected 12", index)
-	}
-	if other := loadState(identityFile, "another cluster"); other.readIndex() != 0 {
-		t.Errorf("index for another cluster = %d, expected 0", other.readIndex())
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		first, second := openClient(t, identityFile), openClient(t, identityFile)
+		first.ObserveIndex(9)
+		second.ObserveIndex(4)
+		fakes[0].setResult(0, apierror.StaleReplica)
+		fakes[1].setResult(12, nil)
+		reader := openClient(t, identityFile)
+		connectAll(reader)
+		reader.pool.preferred.Store(reader.pool.listEndpoints()[0])
+		must(reader.List(t.Context(), &apiv1.ListRequest{}))
+		if _, minIndexes := fakes[1].listRequests(); !slices.Equal(minIndexes, []uint64{9}) {
+			t.Errorf("min_index = %d, expected [9]", minIndexes)
+		}
+		if index := openClient(t, identityFile).Index(); index != 12 {
+			t.Errorf("index = %d, expected 12", index)
+		}
+		if other := loadState(identityFile, "another cluster"); other.readIndex() != 0 {
+			t.Errorf("index for another cluster = %d, expected 0", other.readIndex())
+		}
+	})
 }
 
 func TestHighestEpochWins(t *testing.T) {
-	fakes, identityFile := startFakes(t, 3)
-	fakes[0].circuits = []*apiv1.CircuitStatus{{Id: "1-a-1", Epoch: 1, Owner: "c1"}, {Id: "2-b-1", Epoch: 5, Owner: "c1"}}
-	fakes[1].circuits = []*apiv1.CircuitStatus{{Id: "2-b-1", Epoch: 2, Owner: "c2"}, {Id: "1-a-1", Epoch: 3, Owner: "c2"}}
-	c := openClient(t, identityFile)
-	connectAll(c)
-	fakes[2].silent.Store(true)
-	var owners []string
-	for _, circuit := range must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})).Circuits {
-		owners = append(owners, circuit.Id+"="+circuit.Owner)
-	}
-	if expected := []string{"1-a-1=c2", "2-b-1=c1"}; !slices.Equal(owners, expected) {
-		t.Errorf("owners = %q, expected %q", owners, expected)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 3)
+		fakes[0].circuits = []*apiv1.CircuitStatus{{Id: "1-a-1", Epoch: 1, Owner: "c1"}, {Id: "2-b-1", Epoch: 5, Owner: "c1"}}
+		fakes[1].circuits = []*apiv1.CircuitStatus{{Id: "2-b-1", Epoch: 2, Owner: "c2"}, {Id: "1-a-1", Epoch: 3, Owner: "c2"}}
+		c := openClient(t, identityFile)
+		connectAll(c)
+		fakes[2].silent.Store(true)
+		var owners []string
+		for _, circuit := range must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})).Circuits {
+			owners = append(owners, circuit.Id+"="+circuit.Owner)
+		}
+		if expected := []string{"1-a-1=c2", "2-b-1=c1"}; !slices.Equal(owners, expected) {
+			t.Errorf("owners = %q, expected %q", owners, expected)
+		}
+	})
 }
 
 func TestEnrollRefusesAControllerOutsideThePin(t *testing.T) {
-	fakes, _ := startFakes(t, 1)
-	pin := must(pki.FingerprintRoot(must(pki.NewRoot(time.Now())).Certificate))
-	token := must(apicodec.EncodeGrant(&apiv1.EnrollmentGrant{RootFingerprints: [][]byte{pin[:]}, Controllers: []string{fakes[0].address}}))
-	if _, err := Enroll(t.Context(), Enrollment{Token: token}, Options{}); !errors.Is(err, apierror.Unauthenticated) {
-		t.Errorf("error = %v, expected UNAUTHENTICATED", err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, _ := startFakes(t, 1)
+		pin := must(pki.FingerprintRoot(must(pki.NewRoot(time.Now())).Certificate))
+		token := must(apicodec.EncodeGrant(&apiv1.EnrollmentGrant{RootFingerprints: [][]byte{pin[:]}, Controllers: []string{fakes[0].address}}))
+		if _, err := Enroll(t.Context(), Enrollment{Token: token}, Options{Network: memoryNetwork{}}); !errors.Is(err, apierror.Unauthenticated) {
+			t.Errorf("error = %v, expected UNAUTHENTICATED", err)
+		}
+	})
 }
 
 // The SDK imports this package, and must stay small enough for a device.

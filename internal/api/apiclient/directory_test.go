@@ -26,18 +26,20 @@ func (f fakeDirectory) GetDirectory(_ context.Context, request *apiv1.GetDirecto
 }
 
 func TestStaleDirectoryErasesNoController(t *testing.T) {
-	fakes, identityFile := startFakes(t, 1)
-	for _, index := range []uint64{10, 5} {
-		fakes[0].setResult(index, nil)
-		// A pinned client dials no other address.
-		c := must(Open(identityFile, Options{Controller: fakes[0].address}))
-		if err := c.RefreshControllers(t.Context()); err != nil {
-			t.Fatal(err)
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 1)
+		for _, index := range []uint64{10, 5} {
+			fakes[0].setResult(index, nil)
+			// A pinned client dials no other address.
+			c := must(Open(identityFile, Options{Controller: fakes[0].address, Network: memoryNetwork{}}))
+			if err := c.RefreshControllers(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			refreshed := must(c.RefreshDirectory(t.Context()))
+			_ = c.Close()
+			if stored := must(pki.LoadCredentials(identityFile)); !slices.Contains(stored.Controllers, "added:1") || !slices.Contains(refreshed.Controllers, "added:1") {
+				t.Errorf("after a directory at index=%d: stored = %v, returned = %v, expected added:1", index, stored.Controllers, refreshed.Controllers)
+			}
 		}
-		refreshed := must(c.RefreshDirectory(t.Context()))
-		_ = c.Close()
-		if stored := must(pki.LoadCredentials(identityFile)); !slices.Contains(stored.Controllers, "added:1") || !slices.Contains(refreshed.Controllers, "added:1") {
-			t.Errorf("after a directory at index=%d: stored = %v, returned = %v, expected added:1", index, stored.Controllers, refreshed.Controllers)
-		}
-	}
+	})
 }

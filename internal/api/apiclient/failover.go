@@ -133,6 +133,11 @@ type hasRefusalKey struct{}
 func callWithFailover[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
 	ctx, cancel := context.WithCancel(WithOperationID(ctx))
 	defer cancel()
+	return startFailover(ctx, p, policy, attempt).run(ctx)
+}
+
+// startFailover sends the request to the preferred controller, or else the probes.
+func startFailover[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) *failover[Response] {
 	endpoints := p.listEndpoints()
 	f := &failover[Response]{
 		pool: p, endpoints: endpoints, policy: policy, attempt: attempt, pendingProbes: len(endpoints),
@@ -151,7 +156,7 @@ func callWithFailover[Response any](ctx context.Context, p *pool, policy retryPo
 	} else {
 		probeExcept(endpoints, nil, f.probes)
 	}
-	return f.run(ctx)
+	return f
 }
 
 func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
@@ -264,9 +269,8 @@ func (f *failover[Response]) isOverdue(now clock.Instant) bool {
 	if !f.policy.needsQuorum || f.attemptCount == 0 {
 		return false
 	}
-	if now.Sub(f.checkedAt) > maxMonitorGap {
-		// This process was paused, and could neither probe nor read an answer.
-		f.deadline = max(f.deadline, now.Add(hedgeSilence+f.grace))
+	if gap := now.Sub(f.checkedAt); gap > maxMonitorGap {
+		f.extendDeadlineAfterPause(now, gap)
 	}
 	f.checkedAt = now
 	for _, monitor := range f.running {
@@ -274,6 +278,16 @@ func (f *failover[Response]) isOverdue(now clock.Instant) bool {
 	}
 	awaitsOwnRefusal := f.attemptCount == 1 && len(f.running) == 1 && f.running[0].isPunctual(now)
 	return now >= f.deadline && !awaitsOwnRefusal
+}
+
+// extendDeadlineAfterPause allows for a pause of this process, in which it could neither probe nor read an answer.
+// If no second controller has been asked yet, the time that remains must also suffice to find the first one silent.
+func (f *failover[Response]) extendDeadlineAfterPause(now clock.Instant, pause time.Duration) {
+	answerDueAt := now.Add(hedgeSilence + f.grace)
+	if f.attemptCount == 1 && f.pendingProbes > 0 {
+		f.deadline = max(f.deadline, min(f.deadline.Add(pause), answerDueAt.Add(responsiveWindow+hedgeSilence)))
+	}
+	f.deadline = max(f.deadline, answerDueAt)
 }
 
 // delaysRefusal reports whether another controller's refusal is due, and the one that has the request has not answered a probe in time.

@@ -14,7 +14,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
-	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -29,17 +28,17 @@ func (f *fakeController) Block(_ context.Context, request *apiv1.BlockRequest) (
 
 // distantNetwork delays the TCP connect to address by dialDelay, and then delivers single bytes for readDelay.
 type distantNetwork struct {
-	transport.TCP
+	memoryNetwork
 	address              string
 	dialDelay, readDelay time.Duration
 }
 
 func (n distantNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if address != n.address {
-		return n.TCP.Dial(ctx, address)
+		return n.memoryNetwork.Dial(ctx, address)
 	}
 	time.Sleep(n.dialDelay)
-	conn, err := n.TCP.Dial(ctx, address)
+	conn, err := n.memoryNetwork.Dial(ctx, address)
 	return throttledReadConn{conn, time.Now().Add(n.readDelay)}, err
 }
 
@@ -58,43 +57,49 @@ func (c throttledReadConn) Read(buffer []byte) (int, error) {
 
 // A lost SYN delays a connect by 1 s.
 func TestBlockAndBackupReachAControllerAfterALostSYN(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	fakes[0].status.Index, fakes[1].status.PendingBlocks = 1, []string{"block,"}
-	openDistantClient := func() *Client {
-		c := must(Open(identityFile, Options{Network: distantNetwork{address: fakes[1].address, dialDelay: time.Second}}))
-		t.Cleanup(func() { _ = c.Close() })
-		return c
-	}
-	if response := must(openDistantClient().Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
-		t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
-	}
-	var backup strings.Builder
-	if err := openDistantClient().Backup(t.Context(), &backup); err != nil || backup.String() != "block,snapshot" {
-		t.Errorf("backup=%q error=%v, expected the distant controller's block and the other's snapshot", backup.String(), err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		fakes[0].status.Index, fakes[1].status.PendingBlocks = 1, []string{"block,"}
+		openDistantClient := func() *Client {
+			c := must(Open(identityFile, Options{Network: distantNetwork{address: fakes[1].address, dialDelay: time.Second}}))
+			t.Cleanup(func() { _ = c.Close() })
+			return c
+		}
+		if response := must(openDistantClient().Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
+			t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
+		}
+		var backup strings.Builder
+		if err := openDistantClient().Backup(t.Context(), &backup); err != nil || backup.String() != "block,snapshot" {
+			t.Errorf("backup=%q error=%v, expected the distant controller's block and the other's snapshot", backup.String(), err)
+		}
+	})
 }
 
 func TestCircuitsIncludeAControllerWhoseHandshakeMakesProgress(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	fakes[1].circuits = []*apiv1.CircuitStatus{{Id: "distant"}}
-	c := must(Open(identityFile, Options{Network: distantNetwork{address: fakes[1].address, readDelay: 2 * gatherWindow}}))
-	defer c.Close()
-	if response := must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})); len(response.Circuits) != 1 {
-		t.Errorf("circuits=%v, expected that of the distant controller", response.Circuits)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		fakes[1].circuits = []*apiv1.CircuitStatus{{Id: "distant"}}
+		c := must(Open(identityFile, Options{Network: distantNetwork{address: fakes[1].address, readDelay: 2 * gatherWindow}}))
+		defer c.Close()
+		if response := must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})); len(response.Circuits) != 1 {
+			t.Errorf("circuits=%v, expected that of the distant controller", response.Circuits)
+		}
+	})
 }
 
 func TestBlockReachesAControllerThatIsStarting(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	fakes[1].setAnswer(func() (uint64, error) {
-		if requestIDs, _ := fakes[1].listRequests(); countMatchingIDs(requestIDs, "block") < 3 {
-			return 0, apierror.New(apierror.NotReady, "starting")
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		fakes[1].setAnswer(func() (uint64, error) {
+			if requestIDs, _ := fakes[1].listRequests(); countMatchingIDs(requestIDs, "block") < 3 {
+				return 0, apierror.New(apierror.NotReady, "starting")
+			}
+			return 1, nil
+		})
+		if response := must(openClient(t, identityFile).Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
+			t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
 		}
-		return 1, nil
 	})
-	if response := must(openClient(t, identityFile).Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
-		t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
-	}
 }
 
 func countMatchingIDs(requestIDs []string, expected string) int {
@@ -102,62 +107,62 @@ func countMatchingIDs(requestIDs []string, expected string) int {
 }
 
 func TestBlockNamesAControllerThatStaysUnready(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	fakes[1].setResult(0, apierror.New(apierror.NotReady, "starting"))
-	if _, err := openClient(t, identityFile).Block(t.Context(), "scanner"); err == nil || !strings.Contains(err.Error(), "("+fakes[1].address+"): NOT_READY") {
-		t.Errorf("error=%v, expected the refusal of %s", err, fakes[1].address)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		fakes[1].setResult(0, apierror.New(apierror.NotReady, "starting"))
+		if _, err := openClient(t, identityFile).Block(t.Context(), "scanner"); err == nil || !strings.Contains(err.Error(), "("+fakes[1].address+"): NOT_READY") {
+			t.Errorf("error=%v, expected the refusal of %s", err, fakes[1].address)
+		}
+	})
 }
 
 func TestBlockAndBackupReachAMemberThatTheIdentityFileOmits(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	credentials := must(pki.LoadCredentials(identityFile))
-	credentials.Controllers = []string{fakes[0].address}
-	fakes[0].status.Index, fakes[0].status.Members = 1, []*apiv1.MemberStatus{{Name: "added", Address: fakes[1].address}}
-	fakes[1].status.PendingBlocks = []string{"block,"}
-	c := must(New(credentials, Options{}))
-	defer c.Close()
-	if response := must(c.Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
-		t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
-	}
-	var backup strings.Builder
-	if err := c.Backup(t.Context(), &backup); err != nil || backup.String() != "block,snapshot" {
-		t.Errorf("backup=%q error=%v, expected the added controller's block and the other's snapshot", backup.String(), err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		credentials := must(pki.LoadCredentials(identityFile))
+		credentials.Controllers = []string{fakes[0].address}
+		fakes[0].status.Index, fakes[0].status.Members = 1, []*apiv1.MemberStatus{{Name: "added", Address: fakes[1].address}}
+		fakes[1].status.PendingBlocks = []string{"block,"}
+		c := must(New(credentials, Options{Network: memoryNetwork{}}))
+		defer c.Close()
+		if response := must(c.Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
+			t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
+		}
+		var backup strings.Builder
+		if err := c.Backup(t.Context(), &backup); err != nil || backup.String() != "block,snapshot" {
+			t.Errorf("backup=%q error=%v, expected the added controller's block and the other's snapshot", backup.String(), err)
+		}
+	})
 }
 
-// A busy machine only lengthens a read, so the fastest one counts. Waiting for gatherWindow takes at least 1.25 s.
+// Waiting for gatherWindow takes at least 1.25 s.
 func TestDistantGatherWithoutQuorumDoesNotOutwaitASilentController(t *testing.T) {
-	const roundTrip = 250 * time.Millisecond
-	fakes, identityFile := startFakes(t, 2)
-	fakes[1].silent.Store(true)
-	refuseAfterTimeout := func(ctx context.Context, _ *endpoint) (*apiv1.ListRoutersResponse, error) {
-		timeout, isSet := ctx.Value(quorumTimeoutKey{}).(time.Duration)
-		if !isSet {
-			timeout = refusalTimeout
+	runInBubble(t, func(t *testing.T) {
+		const roundTrip = 250 * time.Millisecond
+		fakes, identityFile := startFakes(t, 2)
+		fakes[1].silent.Store(true)
+		refuseAfterTimeout := func(ctx context.Context, _ *endpoint) (*apiv1.ListRoutersResponse, error) {
+			timeout, isSet := ctx.Value(quorumTimeoutKey{}).(time.Duration)
+			if !isSet {
+				timeout = refusalTimeout
+			}
+			time.Sleep(timeout + roundTrip)
+			return nil, apierror.New(apierror.NoQuorum, "no majority")
 		}
-		time.Sleep(timeout + roundTrip)
-		return nil, apierror.New(apierror.NoQuorum, "no majority")
-	}
-	var durations []time.Duration
-	for range 30 {
 		c, start := must(Open(identityFile, Options{Network: slowNetwork{roundTrip: roundTrip}})), time.Now()
+		defer c.Close()
 		_, err := gatherResponses(t.Context(), c.pool, selectReadPolicy(true), refuseAfterTimeout)
-		durations = append(durations, time.Since(start))
-		_ = c.Close()
-		if apierror.CodeOf(err) == apierror.NoQuorum && durations[len(durations)-1] < gatherWindow+3*roundTrip {
-			return
+		if apierror.CodeOf(err) != apierror.NoQuorum || time.Since(start) >= gatherWindow+3*roundTrip {
+			t.Errorf("error = %v after %s, expected NO_QUORUM before the end of gatherWindow", err, time.Since(start))
 		}
-	}
-	t.Errorf("durations=%v, expected NO_QUORUM before the end of gatherWindow", durations)
+	})
 }
 
 // One controller refuses at once, and the other falls silent when it gets the request.
-// On a busy machine the second may miss the gather window, or the refusal be late, and the read is then repeated.
 func TestDistantGatherDoesNotOutwaitControllerThatFallsSilent(t *testing.T) {
-	const roundTrip = 250 * time.Millisecond
-	fakes, identityFile := startFakes(t, 2)
-	for range 30 {
+	runInBubble(t, func(t *testing.T) {
+		const roundTrip = 250 * time.Millisecond
+		fakes, identityFile := startFakes(t, 2)
 		var hasFallenSilent atomic.Bool
 		refuseOrFallSilent := func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
 			if e.address == fakes[0].address {
@@ -170,20 +175,17 @@ func TestDistantGatherDoesNotOutwaitControllerThatFallsSilent(t *testing.T) {
 			return nil, ctx.Err()
 		}
 		c, start := must(Open(identityFile, Options{Network: slowNetwork{roundTrip: roundTrip}})), time.Now()
+		defer c.Close()
 		_, err := gatherResponses(t.Context(), c.pool, selectReadPolicy(true), refuseOrFallSilent)
-		duration := time.Since(start)
-		_ = c.Close()
-		if hasFallenSilent.Load() && apierror.CodeOf(err) == apierror.NoQuorum && duration < 2*roundTrip+quorumTimeout {
-			return
+		if !hasFallenSilent.Load() || apierror.CodeOf(err) != apierror.NoQuorum || time.Since(start) >= 2*roundTrip+quorumTimeout {
+			t.Errorf("error = %v after %s with has_fallen_silent=%t, expected NO_QUORUM before the silent controller's quorumTimeout", err, time.Since(start), hasFallenSilent.Load())
 		}
-		fakes[1].silent.Store(false)
-	}
-	t.Error("no attempt ended in NO_QUORUM before the silent controller's quorumTimeout")
+	})
 }
 
 // stalledNetwork holds the TCP connect to address until release is closed.
 type stalledNetwork struct {
-	transport.TCP
+	memoryNetwork
 	address string
 	release <-chan struct{}
 }
@@ -196,58 +198,64 @@ func (n stalledNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 			return nil, ctx.Err()
 		}
 	}
-	return n.TCP.Dial(ctx, address)
+	return n.memoryNetwork.Dial(ctx, address)
 }
 
 // refusingNetwork fails each TCP connect with an error that names its address.
-type refusingNetwork struct{ transport.TCP }
+type refusingNetwork struct{}
 
 func (refusingNetwork) Dial(_ context.Context, address string) (net.Conn, error) {
 	return nil, fmt.Errorf("dial %s: connection refused", address)
 }
 
 func TestBlockWithoutAnswerNamesEveryController(t *testing.T) {
-	fakes, identityFile := startFakes(t, 3)
-	c := must(New(must(pki.LoadCredentials(identityFile)), Options{Network: refusingNetwork{}}))
-	defer c.Close()
-	_, err := c.Block(t.Context(), "scanner")
-	for _, fake := range fakes {
-		if apierror.CodeOf(err) != apierror.Unavailable || !strings.Contains(err.Error(), fake.address) {
-			t.Errorf("error = %v, expected UNAVAILABLE with address=%s", err, fake.address)
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 3)
+		c := must(New(must(pki.LoadCredentials(identityFile)), Options{Network: refusingNetwork{}}))
+		defer c.Close()
+		_, err := c.Block(t.Context(), "scanner")
+		for _, fake := range fakes {
+			if apierror.CodeOf(err) != apierror.Unavailable || !strings.Contains(err.Error(), fake.address) {
+				t.Errorf("error = %v, expected UNAVAILABLE with address=%s", err, fake.address)
+			}
 		}
-	}
+	})
 }
 
 // The silent controller answers only once the omitted one has the block, so it gets it only if nothing waited for its timeout.
 func TestSilentControllerDelaysNoBlockOfAnUnknownNameAtAnOmittedMember(t *testing.T) {
-	fakes, identityFile := startFakes(t, 3)
-	credentials := must(pki.LoadCredentials(identityFile))
-	credentials.Controllers = []string{fakes[0].address, fakes[1].address}
-	fakes[0].status.Members = []*apiv1.MemberStatus{{Name: "added", Address: fakes[2].address}}
-	isBlocked, release := context.WithCancel(t.Context())
-	defer release()
-	fakes[2].setAnswer(func() (uint64, error) {
-		release()
-		return 1, nil
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 3)
+		credentials := must(pki.LoadCredentials(identityFile))
+		credentials.Controllers = []string{fakes[0].address, fakes[1].address}
+		fakes[0].status.Members = []*apiv1.MemberStatus{{Name: "added", Address: fakes[2].address}}
+		isBlocked, release := context.WithCancel(t.Context())
+		defer release()
+		fakes[2].setAnswer(func() (uint64, error) {
+			release()
+			return 1, nil
+		})
+		c := must(New(credentials, Options{Network: stalledNetwork{address: fakes[1].address, release: isBlocked.Done()}}))
+		defer c.Close()
+		if response := must(c.Block(t.Context(), "scanner")); len(response.Controllers) != 3 {
+			t.Errorf("controllers=%v, expected all 3", response.Controllers)
+		}
+		if requestIDs, minIndexes := fakes[0].listRequests(); minIndexes[slices.Index(requestIDs, "block")] != math.MaxUint64 {
+			t.Errorf("min_indexes=%v, expected the first block to bind an unknown name", minIndexes)
+		}
 	})
-	c := must(New(credentials, Options{Network: stalledNetwork{address: fakes[1].address, release: isBlocked.Done()}}))
-	defer c.Close()
-	if response := must(c.Block(t.Context(), "scanner")); len(response.Controllers) != 3 {
-		t.Errorf("controllers=%v, expected all 3", response.Controllers)
-	}
-	if requestIDs, minIndexes := fakes[0].listRequests(); minIndexes[slices.Index(requestIDs, "block")] != math.MaxUint64 {
-		t.Errorf("min_indexes=%v, expected the first block to bind an unknown name", minIndexes)
-	}
 }
 
 func TestBlockIsSignedWithClusterTime(t *testing.T) {
-	fakes, identityFile := startFakes(t, 1)
-	clusterTimeMs := time.Now().Add(time.Hour).UnixMilli()
-	fakes[0].clusterTimeMs.Store(clusterTimeMs)
-	c := openClient(t, identityFile)
-	must(c.Block(t.Context(), "scanner"))
-	proof, credentials := fakes[0].lastBlock.Load().Proof, c.Credentials()
-	if proof.GetTimeMs() != clusterTimeMs || !token.VerifyBlockRequest(credentials.PublicKey(), credentials.ClusterID, proof) {
-		t.Errorf("proof=%v, expected a valid one with time_ms=%d", proof, clusterTimeMs)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 1)
+		clusterTimeMs := time.Now().Add(time.Hour).UnixMilli()
+		fakes[0].clusterTimeMs.Store(clusterTimeMs)
+		c := openClient(t, identityFile)
+		must(c.Block(t.Context(), "scanner"))
+		proof, credentials := fakes[0].lastBlock.Load().Proof, c.Credentials()
+		if proof.GetTimeMs() != clusterTimeMs || !token.VerifyBlockRequest(credentials.PublicKey(), credentials.ClusterID, proof) {
+			t.Errorf("proof=%v, expected a valid one with time_ms=%d", proof, clusterTimeMs)
+		}
+	})
 }

@@ -39,9 +39,11 @@ func TestApplyMembers(t *testing.T) {
 }
 
 func TestPinnedClientFollowsNoMembers(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	c := must(Open(identityFile, Options{Controller: fakes[0].address}))
-	defer c.disconnect()
-	// The context does not end before this call returns.
-	c.FollowMembers(t.Context(), func() { t.Error("the pool changed") })
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		c := must(Open(identityFile, Options{Controller: fakes[0].address, Network: memoryNetwork{}}))
+		defer c.disconnect()
+		// The context does not end before this call returns.
+		c.FollowMembers(t.Context(), func() { t.Error("the pool changed") })
+	})
 }

@@ -24,27 +24,25 @@ func (f *fakeController) ListNames(_ context.Context, request *apiv1.ListNamesRe
 }
 
 func TestCircuitOfLaggingOwnerGetsNamesFromOtherController(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	fakes[0].circuits = []*apiv1.CircuitStatus{{Id: "1", Identity: "#3", Service: "#3", Path: []string{"edge-1", "#3"}}}
-	c := openClient(t, identityFile)
-	var circuits []*apiv1.CircuitStatus
-	// A busy machine may miss one answer.
-	for range 100 {
-		response, _ := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})
-		circuits = response.GetCircuits()
-		if len(circuits) == 1 && circuits[0].Identity == "scanner" && circuits[0].Service == "#3" && slices.Equal(circuits[0].Path, []string{"edge-1", "edge-3"}) {
-			return
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		fakes[0].circuits = []*apiv1.CircuitStatus{{Id: "1", Identity: "#3", Service: "#3", Path: []string{"edge-1", "#3"}}}
+		c := openClient(t, identityFile)
+		circuits := must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})).Circuits
+		if len(circuits) != 1 || circuits[0].Identity != "scanner" || circuits[0].Service != "#3" || !slices.Equal(circuits[0].Path, []string{"edge-1", "edge-3"}) {
+			t.Errorf("circuits = %v, expected names for the identity and the router", circuits)
 		}
-	}
-	t.Errorf("circuits = %v, expected names for the identity and the router", circuits)
+	})
 }
 
 func TestEventGetsOnlyNamesThatMatchItsHashes(t *testing.T) {
-	_, identityFile := startFakes(t, 1)
-	c := openClient(t, identityFile)
-	events := []*apiv1.AuditEvent{{Identity: "#3", IdentityNameHash: 1, Host: "#3", HostNameHash: 2}, {Identity: "#3", IdentityNameHash: 2, Host: "#3"}}
-	c.newNameResolver().resolveEvents(t.Context(), events)
-	if expected := []*apiv1.AuditEvent{{Identity: "scanner", Host: "edge-3"}, {Identity: "#3", IdentityNameHash: 2, Host: "#3"}}; !areEqual(events, expected) {
-		t.Errorf("events = %v, expected %v", events, expected)
-	}
+	runInBubble(t, func(t *testing.T) {
+		_, identityFile := startFakes(t, 1)
+		c := openClient(t, identityFile)
+		events := []*apiv1.AuditEvent{{Identity: "#3", IdentityNameHash: 1, Host: "#3", HostNameHash: 2}, {Identity: "#3", IdentityNameHash: 2, Host: "#3"}}
+		c.newNameResolver().resolveEvents(t.Context(), events)
+		if expected := []*apiv1.AuditEvent{{Identity: "scanner", Host: "edge-3"}, {Identity: "#3", IdentityNameHash: 2, Host: "#3"}}; !areEqual(events, expected) {
+			t.Errorf("events = %v, expected %v", events, expected)
+		}
+	})
 }

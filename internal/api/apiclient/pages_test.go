@@ -41,29 +41,33 @@ func TestVisitPagesYieldsOneCompleteListOrAnError(t *testing.T) {
 		"failure in mid-stream": {pageStream{1, connect.NewError(connect.CodeAborted, context.Canceled)}, []int{1}, apierror.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fakes, identityFile := startFakes(t, 1)
-			fakes[0].stream = testCase.stream
-			fakes[0].devices = map[uint64][]*apiv1.DeviceStatus{1: slices.Repeat([]*apiv1.DeviceStatus{{Name: "device"}}, objectCount)}
-			var lengths []int
-			err := openClient(t, identityFile).VisitPages(t.Context(), &apiv1.ListRequest{}, func(page *apiv1.ListResponse) error {
-				if lengths = append(lengths, len(page.Objects)); page.Index != 1 {
-					t.Errorf("index=%d, expected 1", page.Index)
+			runInBubble(t, func(t *testing.T) {
+				fakes, identityFile := startFakes(t, 1)
+				fakes[0].stream = testCase.stream
+				fakes[0].devices = map[uint64][]*apiv1.DeviceStatus{1: slices.Repeat([]*apiv1.DeviceStatus{{Name: "device"}}, objectCount)}
+				var lengths []int
+				err := openClient(t, identityFile).VisitPages(t.Context(), &apiv1.ListRequest{}, func(page *apiv1.ListResponse) error {
+					if lengths = append(lengths, len(page.Objects)); page.Index != 1 {
+						t.Errorf("index=%d, expected 1", page.Index)
+					}
+					return nil
+				})
+				if !errors.Is(err, testCase.expectedError) || !slices.Equal(lengths, testCase.expectedLengths) {
+					t.Errorf("page lengths = %v, error = %v, expected %v and %v", lengths, err, testCase.expectedLengths, testCase.expectedError)
 				}
-				return nil
 			})
-			if !errors.Is(err, testCase.expectedError) || !slices.Equal(lengths, testCase.expectedLengths) {
-				t.Errorf("page lengths = %v, error = %v, expected %v and %v", lengths, err, testCase.expectedLengths, testCase.expectedError)
-			}
 		})
 	}
 }
 
 // The failure of a concurrent request, such as a renewal, clears the preferred controller.
 func TestStreamDoesNotStartWithoutPreferredController(t *testing.T) {
-	_, identityFile := startFakes(t, 2)
-	c := openClient(t, identityFile)
-	c.pool.preferred.Store(nil)
-	if hasStarted, _ := c.streamPages(t.Context(), &apiv1.ListRequest{}, nil); hasStarted {
-		t.Error("has_started=true, expected the fallback to List")
-	}
+	runInBubble(t, func(t *testing.T) {
+		_, identityFile := startFakes(t, 2)
+		c := openClient(t, identityFile)
+		c.pool.preferred.Store(nil)
+		if hasStarted, _ := c.streamPages(t.Context(), &apiv1.ListRequest{}, nil); hasStarted {
+			t.Error("has_started=true, expected the fallback to List")
+		}
+	})
 }

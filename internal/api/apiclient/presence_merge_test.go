@@ -18,87 +18,80 @@ func (f *fakeController) ListTerminators(context.Context, *apiv1.ListRuntimeRequ
 }
 
 func TestTerminatorIsOnlineIfAnyControllerHearsIt(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	for heardIndex, fake := range fakes {
-		for index, name := range []string{"edge-1", "edge-2", "edge-3"} {
-			fake.routers = append(fake.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: name}, Connected: index == heardIndex})
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		for heardIndex, fake := range fakes {
+			for index, name := range []string{"edge-1", "edge-2", "edge-3"} {
+				fake.routers = append(fake.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: name}, Connected: index == heardIndex})
+			}
 		}
-	}
-	c := openClient(t, identityFile)
-	var onlineFlags []bool
-	// A busy machine may miss one answer.
-	for range 100 {
-		response, _ := c.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{})
-		onlineFlags = nil
-		for _, terminator := range response.GetTerminators() {
+		c := openClient(t, identityFile)
+		var onlineFlags []bool
+		for _, terminator := range must(c.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{})).Terminators {
 			onlineFlags = append(onlineFlags, terminator.Online)
 		}
-		if slices.Equal(onlineFlags, []bool{true, true, false}) {
-			return
+		if !slices.Equal(onlineFlags, []bool{true, true, false}) {
+			t.Errorf("online=%v, expected true for edge-1 and edge-2 only", onlineFlags)
 		}
-	}
-	t.Errorf("online=%v, expected true for edge-1 and edge-2 only", onlineFlags)
+	})
 }
 
 func TestStatusTakesLongestDialLeaseAfterLoginsStop(t *testing.T) {
 	for servingIndex, servingName := range []string{"c4", "c5"} {
 		t.Run(servingName, func(t *testing.T) {
-			fakes, identityFile := startFakes(t, 2)
-			for index, name := range []string{"c4", "c5"} {
-				status := &fakes[index].status
-				status.Controller, status.Lease, status.Members = name, &apiv1.Lease{}, []*apiv1.MemberStatus{{Name: "c4"}, {Name: "c5"}}
-			}
-			fakes[servingIndex].status.Lease.DialsStopInMs = 1000
-			c := openClient(t, identityFile)
-			// The order of the answers varies.
-			for range 20 {
-				if lease := getCompleteStatus(t, c).Lease; lease.DialsStopInMs != 1000 {
-					t.Fatalf("lease = %v, expected dials_stop_in_ms=1000", lease)
+			runInBubble(t, func(t *testing.T) {
+				fakes, identityFile := startFakes(t, 2)
+				for index, name := range []string{"c4", "c5"} {
+					status := &fakes[index].status
+					status.Controller, status.Lease, status.Members = name, &apiv1.Lease{}, []*apiv1.MemberStatus{{Name: "c4"}, {Name: "c5"}}
 				}
-			}
+				fakes[servingIndex].status.Lease.DialsStopInMs = 1000
+				c := openClient(t, identityFile)
+				// The order of the answers varies.
+				for range 20 {
+					if lease := getCompleteStatus(t, c).Lease; lease.DialsStopInMs != 1000 {
+						t.Fatalf("lease = %v, expected dials_stop_in_ms=1000", lease)
+					}
+				}
+			})
 		})
 	}
 }
 
 func TestDeviceVerdictCountsHostThatAnyControllerHears(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	for heardIndex, fake := range fakes {
-		fake.explanation = &apiv1.ExplainResponse{Connectable: true, UnconfirmedServiceCount: 2}
-		for index, name := range []string{"app", "printer", "unheard"} {
-			fake.routers = append(fake.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: name}, Connected: index == heardIndex})
-			if index != heardIndex {
-				fake.explanation.UnreachableServices = append(fake.explanation.UnreachableServices, name)
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		for heardIndex, fake := range fakes {
+			fake.explanation = &apiv1.ExplainResponse{Connectable: true, UnconfirmedServiceCount: 2}
+			for index, name := range []string{"app", "printer", "unheard"} {
+				fake.routers = append(fake.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: name}, Connected: index == heardIndex})
+				if index != heardIndex {
+					fake.explanation.UnreachableServices = append(fake.explanation.UnreachableServices, name)
+				}
 			}
 		}
-	}
-	c := openClient(t, identityFile)
-	var response *apiv1.ExplainResponse
-	// A busy machine may miss one answer.
-	for range 100 {
-		if response, _ = c.Explain(t.Context(), "device", ""); slices.Equal(response.GetUnreachableServices(), []string{"unheard"}) {
-			return
+		c := openClient(t, identityFile)
+		if response := must(c.Explain(t.Context(), "device", "")); !slices.Equal(response.UnreachableServices, []string{"unheard"}) {
+			t.Errorf("response = %v, expected only service unheard as unreachable", response)
 		}
-	}
-	t.Errorf("response = %v, expected only service unheard as unreachable", response)
+	})
 }
 
 func TestCircuitsIncludeOwnerBehindClientIndex(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	fakes[0].status.Index, fakes[1].status.Index, fakes[1].circuits = 13, 9, []*apiv1.CircuitStatus{{Id: "1"}}
-	c := openClient(t, identityFile)
-	c.ObserveIndex(13)
-	var response *apiv1.ListCircuitsResponse
-	// A busy machine may miss one answer.
-	for attempt := 0; attempt < 100 && len(response.GetCircuits()) == 0; attempt++ {
-		response, _ = c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})
-	}
-	if len(response.GetCircuits()) != 1 || response.Index != 13 {
-		t.Errorf("response = %v, expected one circuit and index=13", response)
-	}
-	c.ObserveIndex(14)
-	if response, err := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}); err == nil {
-		t.Errorf("ListCircuits() = %v, %v; expected a refusal, because every controller is behind index=14", response, err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		fakes[0].status.Index, fakes[1].status.Index, fakes[1].circuits = 13, 9, []*apiv1.CircuitStatus{{Id: "1"}}
+		c := openClient(t, identityFile)
+		c.ObserveIndex(13)
+		response := must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}))
+		if len(response.GetCircuits()) != 1 || response.Index != 13 {
+			t.Errorf("response = %v, expected one circuit and index=13", response)
+		}
+		c.ObserveIndex(14)
+		if response, err := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}); err == nil {
+			t.Errorf("ListCircuits() = %v, %v; expected a refusal, because every controller is behind index=14", response, err)
+		}
+	})
 }
 
 // The owner is at index 9, and holds three circuits of ingress 1-a and one of ingress 2-b. The other controller is at index 13.
@@ -123,24 +116,22 @@ func TestCircuitsCountOnlyAtLatestEpochOfOnlineIngress(t *testing.T) {
 		"outdated records fill a limit": {newEpoch(4, true), newEpoch(5, true), 13, 2, remaining},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fakes, identityFile := startFakes(t, 2)
-			owner, other := fakes[0], fakes[1]
-			owner.status.Index, owner.ingresses = 9, []*apiv1.IngressEpoch{testCase.atOwner, {Id: "2-b", Epoch: 4, Online: true}}
-			other.status.Index, other.ingresses = 13, []*apiv1.IngressEpoch{testCase.atOther}
-			for _, id := range all {
-				owner.circuits = append(owner.circuits, &apiv1.CircuitStatus{Id: id, Epoch: 4})
-			}
-			c := openClient(t, identityFile)
-			c.ObserveIndex(testCase.clientIndex)
-			var response *apiv1.ListCircuitsResponse
-			// A busy machine may miss one answer.
-			for attempt := 0; attempt < 100 && (len(response.GetCircuits()) == 0 || response.Index != 13); attempt++ {
-				response, _ = c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{Limit: testCase.limit})
-			}
-			hasID := func(circuit *apiv1.CircuitStatus, id string) bool { return circuit.Id == id }
-			if !slices.EqualFunc(response.GetCircuits(), testCase.expected, hasID) || response.Truncated {
-				t.Errorf("response = %v, expected circuit_ids=%q", response, testCase.expected)
-			}
+			runInBubble(t, func(t *testing.T) {
+				fakes, identityFile := startFakes(t, 2)
+				owner, other := fakes[0], fakes[1]
+				owner.status.Index, owner.ingresses = 9, []*apiv1.IngressEpoch{testCase.atOwner, {Id: "2-b", Epoch: 4, Online: true}}
+				other.status.Index, other.ingresses = 13, []*apiv1.IngressEpoch{testCase.atOther}
+				for _, id := range all {
+					owner.circuits = append(owner.circuits, &apiv1.CircuitStatus{Id: id, Epoch: 4})
+				}
+				c := openClient(t, identityFile)
+				c.ObserveIndex(testCase.clientIndex)
+				response := must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{Limit: testCase.limit}))
+				hasID := func(circuit *apiv1.CircuitStatus, id string) bool { return circuit.Id == id }
+				if !slices.EqualFunc(response.GetCircuits(), testCase.expected, hasID) || response.Truncated || response.Index != 13 {
+					t.Errorf("response = %v, expected circuit_ids=%q at index=13", response, testCase.expected)
+				}
+			})
 		})
 	}
 }

@@ -23,20 +23,19 @@ func TestTimeoutBesideAMajorityIsRepeatedAfterAProofOfQuorum(t *testing.T) {
 		{"no majority is heard", apierror.NoQuorum, apierror.NoQuorum, 0, "0"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			fakes, identityFile := startFakes(t, 1)
-			fake, c := fakes[0], openConnectedClient(t, identityFile)
-			fake.leaseAgeMs.Store(new("1900"))
-			fake.setAnswer(func() (uint64, error) {
-				fake.setResult(2, nil)
-				time.AfterFunc(2*monitorInterval, func() { fake.leaseAgeMs.Store(&testCase.laterAgeMs) })
-				return 0, &apierror.Error{Code: testCase.code, RetryAfter: testCase.retryAfter}
+			runInBubble(t, func(t *testing.T) {
+				fakes, identityFile := startFakes(t, 1)
+				fake, c := fakes[0], openConnectedClient(t, identityFile)
+				fake.leaseAgeMs.Store(new("1900"))
+				fake.setAnswer(func() (uint64, error) {
+					fake.setResult(2, nil)
+					time.AfterFunc(2*monitorInterval, func() { fake.leaseAgeMs.Store(&testCase.laterAgeMs) })
+					return 0, &apierror.Error{Code: testCase.code, RetryAfter: testCase.retryAfter}
+				})
+				if _, err := c.Apply(t.Context(), &apiv1.ApplyRequest{}); apierror.CodeOf(err) != testCase.expected {
+					t.Errorf("error = %v, expected %v", err, testCase.expected)
+				}
 			})
-			start := time.Now()
-			_, err := c.Apply(t.Context(), &apiv1.ApplyRequest{})
-			// A process that was starved for quorumSearchTimeout is right to give up.
-			if apierror.CodeOf(err) != testCase.expected && (err == nil || time.Since(start) < quorumSearchTimeout) {
-				t.Errorf("error = %v, expected %v", err, testCase.expected)
-			}
 		})
 	}
 }
@@ -61,43 +60,24 @@ func TestFirstAttemptNamesTheTimeThatItsPathLeaves(t *testing.T) {
 }
 
 func TestLateOutcomeUnknownWithRetryAfterMovesToAnotherController(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	c := openConnectedClient(t, identityFile)
-	var hasAnswered atomic.Bool
-	for _, fake := range fakes {
-		fake.leaseAgeMs.Store(new("0"))
-		fake.setAnswer(func() (uint64, error) {
-			if hasAnswered.Load() {
-				return 2, nil
-			}
-			fake.leaseAgeMs.Store(new("2500"))
-			time.Sleep(quorumSearchTimeout)
-			hasAnswered.Store(true)
-			return 0, &apierror.Error{Code: apierror.OutcomeUnknown, RetryAfter: time.Millisecond}
-		})
-	}
-	stopMeasuring := measureLongestPause()
-	_, err := c.Apply(t.Context(), &apiv1.ApplyRequest{})
-	// A process that was starved has seen no recent proof of quorum, and is right to give up.
-	if longestPause := stopMeasuring(); err != nil && longestPause < maxMonitorGap {
-		t.Errorf("error = %v, expected the other controller's answer", err)
-	}
-}
-
-// measureLongestPause returns a function that stops the measurement, and returns the longest time for which a goroutine was not scheduled.
-func measureLongestPause() func() time.Duration {
-	result := make(chan time.Duration)
-	go func() {
-		for longest := time.Duration(0); ; {
-			start := time.Now()
-			time.Sleep(time.Millisecond)
-			longest = max(longest, time.Since(start))
-			select {
-			case result <- longest:
-				return
-			default:
-			}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		c := openConnectedClient(t, identityFile)
+		var hasAnswered atomic.Bool
+		for _, fake := range fakes {
+			fake.leaseAgeMs.Store(new("0"))
+			fake.setAnswer(func() (uint64, error) {
+				if hasAnswered.Load() {
+					return 2, nil
+				}
+				fake.leaseAgeMs.Store(new("2500"))
+				time.Sleep(quorumSearchTimeout)
+				hasAnswered.Store(true)
+				return 0, &apierror.Error{Code: apierror.OutcomeUnknown, RetryAfter: time.Millisecond}
+			})
 		}
-	}()
-	return func() time.Duration { return <-result }
+		if _, err := c.Apply(t.Context(), &apiv1.ApplyRequest{}); err != nil {
+			t.Errorf("error = %v, expected the other controller's answer", err)
+		}
+	})
 }

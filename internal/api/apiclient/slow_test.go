@@ -1,7 +1,6 @@
 package apiclient
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"sync/atomic"
@@ -13,86 +12,73 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // slowNetwork delays the TCP connect, and everything that the client sends, by roundTrip.
 type slowNetwork struct {
-	transport.TCP
+	memoryNetwork
 	roundTrip time.Duration
 }
 
 func (n slowNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	time.Sleep(n.roundTrip)
-	conn, err := n.TCP.Dial(ctx, address)
+	conn, err := n.memoryNetwork.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return &slowConn{Conn: conn, roundTrip: n.roundTrip}, nil
-}
-
-type slowConn struct {
-	net.Conn
-	roundTrip time.Duration
-	// lastWritten is closed once the latest Write has reached Conn.
-	lastWritten atomic.Pointer[chan struct{}]
-}
-
-func (c *slowConn) Write(data []byte) (int, error) {
-	content, written := bytes.Clone(data), make(chan struct{})
-	previous := c.lastWritten.Swap(&written)
-	time.AfterFunc(c.roundTrip, func() {
-		if previous != nil {
-			<-*previous
-		}
-		_, _ = c.Conn.Write(content)
-		close(written)
-	})
-	return len(data), nil
+	return &delayedConn{Conn: conn, delay: n.roundTrip}, nil
 }
 
 func TestWriteSucceedsOnASlowPath(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Second, 2 * time.Second} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
-			_, identityFile := startFakes(t, 2)
-			c := must(Open(identityFile, Options{Network: slowNetwork{roundTrip: roundTrip}}))
-			defer c.Close()
-			requireWriteCode(t, c, "slow", 0)
+			runInBubble(t, func(t *testing.T) {
+				_, identityFile := startFakes(t, 2)
+				c := must(Open(identityFile, Options{Network: slowNetwork{roundTrip: roundTrip}}))
+				defer c.Close()
+				requireWriteCode(t, c, "slow", 0)
+			})
 		})
 	}
 }
 
 // Three round trips of 250 ms leave time for a refusal within a second, and four do not.
 func TestNewClientDoesNotWaitForItsProbe(t *testing.T) {
-	fakes, identityFile := startFakes(t, 1)
-	fakes[0].withholdsProbes.Store(true)
-	fakes[0].setResult(0, apierror.NoQuorum)
-	requireWriteCode(t, openClient(t, identityFile), "first", apierror.NoQuorum)
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 1)
+		fakes[0].withholdsProbes.Store(true)
+		fakes[0].setResult(0, apierror.NoQuorum)
+		requireWriteCode(t, openClient(t, identityFile), "first", apierror.NoQuorum)
+	})
 }
 
 func TestResolveSendsTheAgeOfAnUnknownRequest(t *testing.T) {
-	fakes, identityFile := startFakes(t, 1)
-	fakes[0].setResult(0, apierror.OutcomeUnknown)
-	requireWriteCode(t, openClient(t, identityFile), "sent", apierror.OutcomeUnknown)
-	for requestID, expectedAge := range map[string]bool{"sent": true, "foreign": false} {
-		if response := must(openClient(t, identityFile).ResolveRequest(t.Context(), requestID)); (response.UnknownReason == "") != expectedAge {
-			t.Errorf("request %q: response = %v, expected an age: %t", requestID, response, expectedAge)
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 1)
+		fakes[0].setResult(0, apierror.OutcomeUnknown)
+		requireWriteCode(t, openClient(t, identityFile), "sent", apierror.OutcomeUnknown)
+		for requestID, expectedAge := range map[string]bool{"sent": true, "foreign": false} {
+			if response := must(openClient(t, identityFile).ResolveRequest(t.Context(), requestID)); (response.UnknownReason == "") != expectedAge {
+				t.Errorf("request %q: response = %v, expected an age: %t", requestID, response, expectedAge)
+			}
 		}
-	}
+	})
 }
 
 func TestResolveSendsNoAgeForTheRequestOfAnotherIdentity(t *testing.T) {
-	fakes, identityFile := startFakes(t, 1)
-	fakes[0].setResult(0, apierror.OutcomeUnknown)
-	requireWriteCode(t, openClient(t, identityFile), "sent", apierror.OutcomeUnknown)
-	replacement := must(pki.LoadCredentials(identityFile))
-	replacement.ID++
-	c := must(newAuthenticatedClient(replacement, identityFile, Options{}))
-	defer c.Close()
-	if response := must(c.ResolveRequest(t.Context(), "sent")); response.UnknownReason == "" {
-		t.Errorf("response = %v, expected a request with no age_ms", response)
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 1)
+		fakes[0].setResult(0, apierror.OutcomeUnknown)
+		requireWriteCode(t, openClient(t, identityFile), "sent", apierror.OutcomeUnknown)
+		replacement := must(pki.LoadCredentials(identityFile))
+		replacement.ID++
+		c := must(newAuthenticatedClient(replacement, identityFile, Options{Network: memoryNetwork{}}))
+		defer c.Close()
+		if response := must(c.ResolveRequest(t.Context(), "sent")); response.UnknownReason == "" {
+			t.Errorf("response = %v, expected a request with no age_ms", response)
+		}
+	})
 }
 
 func (f *fakeController) ResolveRequest(_ context.Context, request *apiv1.ResolveRequestRequest) (*apiv1.ResolveRequestResponse, error) {
@@ -142,22 +128,24 @@ func TestDeadlineFollowsTheLastProofOfQuorum(t *testing.T) {
 
 // Only the client's deadline ends the second attempt, and it counts from the first.
 func TestWriteAfterARefusalHasADeadline(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	var hasRefused atomic.Bool
-	for _, fake := range fakes {
-		fake.quorumLostAt.Store(new(time.Now()))
-		fake.setAnswer(func() (uint64, error) {
-			if hasRefused.Swap(true) {
-				<-t.Context().Done()
-			}
-			return 0, apierror.StaleReplica
-		})
-	}
-	c := openClient(t, identityFile)
-	connectAll(c)
-	ctx, cancel := context.WithTimeout(t.Context(), connectionTimeout)
-	defer cancel()
-	if _, err := c.Apply(ctx, &apiv1.ApplyRequest{}); apierror.CodeOf(err) != apierror.OutcomeUnknown || ctx.Err() != nil {
-		t.Errorf("error = %v, context error = %v, expected OUTCOME_UNKNOWN before the context's deadline", err, ctx.Err())
-	}
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		var hasRefused atomic.Bool
+		for _, fake := range fakes {
+			fake.quorumLostAt.Store(new(time.Now()))
+			fake.setAnswer(func() (uint64, error) {
+				if hasRefused.Swap(true) {
+					<-t.Context().Done()
+				}
+				return 0, apierror.StaleReplica
+			})
+		}
+		c := openClient(t, identityFile)
+		connectAll(c)
+		ctx, cancel := context.WithTimeout(t.Context(), connectionTimeout)
+		defer cancel()
+		if _, err := c.Apply(ctx, &apiv1.ApplyRequest{}); apierror.CodeOf(err) != apierror.OutcomeUnknown || ctx.Err() != nil {
+			t.Errorf("error = %v, context error = %v, expected OUTCOME_UNKNOWN before the context's deadline", err, ctx.Err())
+		}
+	})
 }

@@ -20,20 +20,18 @@ func openSplitCluster(t *testing.T, minorityLease *apiv1.Lease, leaderRouters ..
 		fake.status.Members = []*apiv1.MemberStatus{{Name: "c1"}, {Name: "c4"}}
 		fake.explanation = &apiv1.ExplainResponse{Controller: "c1", Cause: "no_controller", Device: &apiv1.DeviceStatus{Routers: []string{"edge-1"}}}
 	}
-	c := must(Open(identityFile, Options{}))
+	c := must(Open(identityFile, Options{Network: memoryNetwork{}}))
 	t.Cleanup(func() { c.Close() })
 	return c
 }
 
-// getCompleteStatus repeats the request, because a busy machine may miss one answer.
+// getCompleteStatus requires the answer of every controller.
 func getCompleteStatus(t *testing.T, c *Client) *apiv1.ClusterStatus {
-	for range 100 {
-		if status, err := c.GetStatus(t.Context()); err == nil && len(listUnreachable(status)) == 0 {
-			return status
-		}
+	status := must(c.GetStatus(t.Context()))
+	if len(listUnreachable(status)) > 0 {
+		t.Fatalf("members=%v, expected all to be reachable", status.Members)
 	}
-	t.Fatal("no status had the answers of both controllers")
-	return nil
+	return status
 }
 
 func TestStatusTakesLeaseOfControllersThatRoutersReach(t *testing.T) {
@@ -46,11 +44,13 @@ func TestStatusTakesLeaseOfControllersThatRoutersReach(t *testing.T) {
 		"none": {[]string{"edge-1", "edge-2"}, nil, 597_000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			status := getCompleteStatus(t, openSplitCluster(t, &apiv1.Lease{}, test.leaderRouters...))
-			if !slices.Equal(status.Stranded.GetRouters(), test.expectedRouters) || status.Lease.LoginsStopInMs != test.expectedLoginsMs ||
-				status.Stranded.GetIsEveryRouter() != (test.leaderRouters == nil) {
-				t.Errorf("stranded=%v lease=%v, expected routers=%q logins_stop_in_ms=%d", status.Stranded, status.Lease, test.expectedRouters, test.expectedLoginsMs)
-			}
+			runInBubble(t, func(t *testing.T) {
+				status := getCompleteStatus(t, openSplitCluster(t, &apiv1.Lease{}, test.leaderRouters...))
+				if !slices.Equal(status.Stranded.GetRouters(), test.expectedRouters) || status.Lease.LoginsStopInMs != test.expectedLoginsMs ||
+					status.Stranded.GetIsEveryRouter() != (test.leaderRouters == nil) {
+					t.Errorf("stranded=%v lease=%v, expected routers=%q logins_stop_in_ms=%d", status.Stranded, status.Lease, test.expectedRouters, test.expectedLoginsMs)
+				}
+			})
 		})
 	}
 }
@@ -65,16 +65,12 @@ func TestExplainNamesLeaseOfControllersThatRouterReaches(t *testing.T) {
 		"no_controller": {&apiv1.Lease{}, []string{"edge-1"}},
 	} {
 		t.Run(expected, func(t *testing.T) {
-			c := openSplitCluster(t, test.minorityLease, test.leaderRouters...)
-			var cause string
-			// A busy machine may miss one answer.
-			for attempt := 0; attempt < 100 && cause != expected; attempt++ {
-				response, _ := c.Explain(t.Context(), "device", "app")
-				cause = response.GetCause()
-			}
-			if cause != expected {
-				t.Errorf("cause=%q, expected %q", cause, expected)
-			}
+			runInBubble(t, func(t *testing.T) {
+				c := openSplitCluster(t, test.minorityLease, test.leaderRouters...)
+				if cause := must(c.Explain(t.Context(), "device", "app")).Cause; cause != expected {
+					t.Errorf("cause=%q, expected %q", cause, expected)
+				}
+			})
 		})
 	}
 }
@@ -89,16 +85,13 @@ func (fakeConsole) DescribeRouter(context.Context, *apiv1.DescribeRouterRequest)
 }
 
 func TestStrandedRouterIsNotDescribedAsOffline(t *testing.T) {
-	c := openSplitCluster(t, &apiv1.Lease{}, "edge-2")
-	for name, expected := range map[string]string{"edge-1": restoreQuorumStep, "edge-3": "Check the power."} {
-		var nextStep string
-		// A busy machine may miss one answer.
-		for attempt := 0; attempt < 100 && nextStep != expected; attempt++ {
-			description, _ := c.DescribeRouter(t.Context(), &apiv1.DescribeRouterRequest{Name: name})
-			nextStep = description.GetVerdict().GetNextStep()
+	runInBubble(t, func(t *testing.T) {
+		c := openSplitCluster(t, &apiv1.Lease{}, "edge-2")
+		for name, expected := range map[string]string{"edge-1": restoreQuorumStep, "edge-3": "Check the power."} {
+			description := must(c.DescribeRouter(t.Context(), &apiv1.DescribeRouterRequest{Name: name}))
+			if nextStep := description.GetVerdict().GetNextStep(); nextStep != expected {
+				t.Errorf("next_step=%q for router %s, expected %q", nextStep, name, expected)
+			}
 		}
-		if nextStep != expected {
-			t.Errorf("next_step=%q for router %s, expected %q", nextStep, name, expected)
-		}
-	}
+	})
 }
