@@ -36,7 +36,7 @@ const (
 	stateUnusable
 	// stateIsolated is that of a router that has no link, or does not hear the device.
 	stateIsolated
-	// stateDegraded is that of a router that is dismissed, or has failed a request for want of a controller.
+	// stateDegraded is that of a router that is dismissed, or lacks a controller that the device needs.
 	stateDegraded
 	// stateAvoided is that of a router that seems stalled or saturated, or is slow while another may be faster.
 	stateAvoided
@@ -116,9 +116,9 @@ func (a *Attachment) updateState(now clock.Instant) {
 		a.state = stateUnusable
 	case a.welcome.GetIsIsolated() || a.pingID != 0 && !a.IsSuspect() && s.PollDeadline(now, a.computePongDeadline()):
 		a.state = stateIsolated
-	case a.IsDismissed() || a.needsController && !a.hasController():
+	case a.IsDismissed() || a.lacksNeededController(now):
 		a.state = stateDegraded
-	case !s.PollDeadline(now, a.avoidedUntil), a.isOutperformed(now):
+	case a.shouldBeAvoided(now):
 		a.state = stateAvoided
 	default:
 		a.state = stateHealthy
@@ -128,6 +128,20 @@ func (a *Attachment) updateState(now clock.Instant) {
 	if previous >= stateAvoided && a.router.isImpaired() {
 		s.RepeatStep()
 	}
+}
+
+// lacksNeededController reports whether the router has no controller, and a request has failed for want of one.
+// What has failed at the ingress would fail at every such router, so none of them replaces an ingress that otherwise works.
+func (a *Attachment) lacksNeededController(now clock.Instant) bool {
+	if a.hasController() {
+		return false
+	}
+	ingress := a.selector.ingress
+	return a.needsController || ingress != nil && ingress.needsController && !ingress.IsDismissed() && !ingress.shouldBeAvoided(now)
+}
+
+func (a *Attachment) shouldBeAvoided(now clock.Instant) bool {
+	return !a.selector.PollDeadline(now, a.avoidedUntil) || a.isOutperformed(now)
 }
 
 // computePongDeadline returns when an unanswered ping shows that a router which is heard does not hear the device.

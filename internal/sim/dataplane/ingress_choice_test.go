@@ -10,7 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 )
 
-// Both routers hold the session and its tickets, and each has failed a request for want of a controller.
+// Both routers hold the session and its tickets, and a request has failed for want of a controller.
 func TestClientLeavesIngressWithNoLinkForRouterWithNoController(t *testing.T) {
 	s := newScript(t)
 	opened := s.openStream(idlePattern)
@@ -22,10 +22,10 @@ func TestClientLeavesIngressWithNoLinkForRouterWithNoController(t *testing.T) {
 		s.client.machine.Dial(now, dialmachine.DialRequest{Service: "beta", Network: endpoint.NetworkTCP}, func(*dialmachine.Channel, error) {})
 	})
 	s.runFor(20 * time.Second)
-	if name := s.client.machine.Router(); name != "router-2" {
-		t.Fatalf("the client is at %s, expected that it has asked router-2 too", name)
+	if name := s.client.machine.Router(); name != "router-1" {
+		t.Fatalf("the client is at %s, expected that it has stayed at router-1", name)
 	}
-	s.cut(s.listRouters(2), s.listRouters(5, 6, 7), false)
+	s.cut(s.listRouters(1), s.listRouters(5, 6, 7), false)
 	s.expectDelivery(opened.client, 2*time.Second)
 	s.expectRequest(time.Second)
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Only the ingress has the ticket of the host that the client has dialed.
-func TestKnownIssueClientMovesToStandbyWithoutController(t *testing.T) {
+func TestClientDoesNotMoveToStandbyWithoutController(t *testing.T) {
 	s := newAddressableScript(t, func(s *script) { s.client = s.addDevice("", 3, 4) })
 	s.expectHostRequest(s.host, time.Second)
 	s.startFullOutage()
@@ -14,6 +14,8 @@ func TestKnownIssueClientMovesToStandbyWithoutController(t *testing.T) {
 	previousCount := s.client.machine.Stats().IngressChanges
 	s.client.dial("alpha", pattern{hostName: "unknown"})
 	s.runFor(12 * time.Second)
-	moveCount := s.client.machine.Stats().IngressChanges - previousCount
-	s.expectFailure(moveCount > 0, "move_count=%d, although no router has a controller", moveCount)
+	if moveCount := s.client.machine.Stats().IngressChanges - previousCount; moveCount > 0 {
+		t.Errorf("move_count=%d, although no router has a controller", moveCount)
+	}
+	s.expectHostRequest(s.host, time.Second)
 }
