@@ -16,7 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
-// A router that reaches too few current controllers connects to others through a neighbor. It sends the controller's ID, and the
+// A router that reaches too few current controllers connects to any others through a neighbor. It sends the controller's ID, and the
 // neighbor then copies bytes. TLS runs from the router to the controller inside, so the neighbor can only delay or drop them.
 
 // additionalProxyFlag marks the controller's ID if the router has another such connection. A neighbor of v0.5.0, which

@@ -10,8 +10,10 @@
 
 **Rejected:** Passing presence between controllers. It would add a replicated table with its own staleness to every cluster, for a rare partition.
 
-**Cost:** While only a minority of the controllers runs and has quorum, as with `per_region` after the loss of the largest region, each link carries a query and an answer every 5 s.
+**Without quorum.** Neighbors at first offered only current controllers, so two routers that reached different survivors still shared none. They now offer any controller whose lease allows dials.
+To keep a fire free of polling, the query names the controllers that the router reaches, and the neighbor holds it until it has another. That also ends the query and answer every 5 s beside a minority that has quorum.
+The check of lasting faults counts a controller behind a neighbor as reached.
 
-**Not fixed:** Neighbors offer only current controllers, so without quorum two routers that reach different survivors still share none. A router also asks only the neighbors that it dials.
+**Not fixed:** A router asks only the neighbors that it dials, and they offer only their direct connections. In the planned topology an edge router dials transit routers of three regions, so that matters only if all of those are cut off from the other router's controllers too.
 
-**Tests:** `TestRoutersThatReachDifferentControllersGetOneInCommon`, `TestReturnOfControllersCausesNoProxyAttempt`, `TestRouterReachesAMajorityThroughOneNeighbor`.
+**Tests:** `TestRoutersThatReachDifferentControllersGetOneInCommon`, `TestRoutersThatReachDifferentSurvivorsFindNewHost`, `TestLastingFaultsLeaveHostsReachableThroughNeighbors`, `TestReturnOfControllersCausesNoProxyAttempt`, `TestRouterReachesAMajorityThroughOneNeighbor`.

@@ -13,7 +13,8 @@ import (
 )
 
 // A controller knows only the listeners of the routers that it hears, so any two routers need one in common. Each therefore
-// keeps connections to a majority of the controllers, and asks its neighbors for what it lacks. A neighbor may lie, so its answer only
+// keeps connections to a majority of current controllers or, failing that, to every controller that one of its neighbors
+// reaches, with or without quorum. A neighbor may lie, so its answer only
 // offers a path to a controller, which TLS authenticates, and a time that no endpoint and no controller relies on.
 
 // NeighborInterval is how long a router goes without a majority of current controllers before it asks its neighbors, and again.
@@ -35,24 +36,28 @@ type neighborState struct {
 	maxBorrowedMs int64
 }
 
-// Proxy is a neighbor, and a current controller to which that has a connection.
+// Proxy is a neighbor, and a controller to which that has a connection.
 type Proxy struct {
 	Neighbor   ids.Router
 	Controller ids.Controller
+	isCurrent  bool
 }
 
 // NeedsProxy must be called at each heartbeat.
 func (p *Pool) NeedsProxy(now clock.Instant) bool {
-	currentCount := 0
-	for _, session := range p.sessions {
-		if isCurrentSession(session) {
-			currentCount++
-		}
-	}
-	if p.isMajority(currentCount) {
+	if p.isMajority(p.countSessions(isCurrentSession)) {
 		p.currentAt = now
 	}
 	return now.Sub(p.currentAt) >= NeighborInterval
+}
+
+func (p *Pool) countSessions(isMatch func(*Session) bool) (sessionCount int) {
+	for _, session := range p.sessions {
+		if isMatch(session) {
+			sessionCount++
+		}
+	}
+	return sessionCount
 }
 
 func isCurrentSession(session *Session) bool {
@@ -68,20 +73,43 @@ func (p *Pool) HasProxiedSession() bool {
 	return slices.ContainsFunc(p.sessions, func(session *Session) bool { return session.isProxied && isCurrentSession(session) })
 }
 
-// ListProxyTargets returns the current controllers to which the router has a direct connection.
-func (p *Pool) ListProxyTargets() (controllerIDs []uint32) {
-	for _, session := range p.sessions {
-		if isCurrentSession(session) && !session.isProxied {
-			controllerIDs = append(controllerIDs, uint32(session.id))
-		}
-	}
-	return controllerIDs
+// NewProxyQuery returns the query for the controllers that the router lacks.
+func (p *Pool) NewProxyQuery() *wirev1.NeighborQuery {
+	return &wirev1.NeighborQuery{ReachedControllerIds: p.ListHeardIDs(clock.Never), AcceptsStaleControllers: true}
 }
 
-// RecordProxies takes a neighbor's ListProxyTargets.
-func (p *Pool) RecordProxies(neighbor ids.Router, controllerIDs []uint32) {
+// IsQueryOutdated reports whether the connection to a controller that query excludes has ended. query may be nil.
+func (p *Pool) IsQueryOutdated(query *wirev1.NeighborQuery) bool {
+	return slices.ContainsFunc(query.GetReachedControllerIds(), func(id uint32) bool { return p.findSession(ids.Controller(id)) == nil })
+}
+
+// OfferProxies returns the controllers that query asks for and to which the router has a direct connection, or nil if there are none.
+// query may be nil.
+func (p *Pool) OfferProxies(query *wirev1.NeighborQuery) *wirev1.NeighborStatus {
+	if query == nil {
+		return nil
+	}
+	var currentIDs, staleIDs []uint32
+	for _, session := range p.sessions {
+		switch id := uint32(session.id); {
+		case session.isProxied || !session.IsResponsive() || slices.Contains(query.ReachedControllerIds, id):
+		case isCurrentSession(session):
+			currentIDs = append(currentIDs, id)
+		case query.AcceptsStaleControllers && session.status.CanDial:
+			staleIDs = append(staleIDs, id)
+		}
+	}
+	if currentIDs == nil && staleIDs == nil {
+		return nil
+	}
+	return &wirev1.NeighborStatus{CurrentControllerIds: currentIDs, StaleControllerIds: staleIDs}
+}
+
+// RecordProxies takes the result of a neighbor's OfferProxies.
+func (p *Pool) RecordProxies(neighbor ids.Router, offer *wirev1.NeighborStatus) {
 	for _, member := range p.Config().GetControllers() {
-		if offered := (Proxy{neighbor, ids.Controller(member.Id)}); slices.Contains(controllerIDs, member.Id) && !slices.Contains(p.proxies, offered) {
+		offered := Proxy{neighbor, ids.Controller(member.Id), slices.Contains(offer.CurrentControllerIds, member.Id)}
+		if (offered.isCurrent || slices.Contains(offer.StaleControllerIds, member.Id)) && !slices.Contains(p.proxies, offered) {
 			p.proxies = append(p.proxies, offered)
 		}
 	}
@@ -147,7 +175,7 @@ func (p *Pool) lacksKnowledgeOf(status *wirev1.NeighborStatus) bool {
 
 // TakeProxy returns one of the offered paths at random, if the router still lacks a majority. It is called at each heartbeat.
 func (p *Pool) TakeProxy(now clock.Instant) (_ Proxy, isFound bool) {
-	directCount := len(p.ListProxyTargets())
+	directCount := p.countSessions(func(session *Session) bool { return isCurrentSession(session) && !session.isProxied })
 	for _, session := range p.sessions {
 		if session.isProxied && p.isMajority(directCount) {
 			p.Remove(now, session)
@@ -164,7 +192,7 @@ func (p *Pool) TakeProxy(now clock.Instant) (_ Proxy, isFound bool) {
 	for _, proxy := range p.proxies {
 		offeredAt[proxy.Controller] = cmp.Or(p.offeredAt[proxy.Controller], now)
 		// A controller that has just returned would otherwise get two connections from many routers.
-		if directCount == 0 || now.Sub(offeredAt[proxy.Controller]) >= NeighborInterval {
+		if directCount == 0 && proxy.isCurrent || now.Sub(offeredAt[proxy.Controller]) >= NeighborInterval {
 			candidates = append(candidates, proxy)
 		}
 	}

@@ -23,8 +23,8 @@ type neighborExchange struct {
 	timeQueriedAt, nextTimeQueryAt clock.Instant
 	// hasToldTime says that the peer has answered such a query with a time.
 	hasToldTime bool
-	// isWaiting says that the peer has asked for a controller, and has had no answer.
-	isWaiting bool
+	// sentQuery and receivedQuery are the unanswered queries for a controller, or nil.
+	sentQuery, receivedQuery *wirev1.NeighborQuery
 }
 
 // trackNeighbor follows each change of a link's state.
@@ -43,11 +43,11 @@ func (n *Node) superviseNeighbors(now clock.Instant) {
 	if proxy, isFound := n.Pool.TakeProxy(now); isFound && n.DialProxy != nil {
 		n.DialProxy(proxy.Neighbor, proxy.Controller)
 	}
-	needsController, offered := n.Pool.NeedsProxy(now), n.Pool.ListProxyTargets()
+	needsController := n.Pool.NeedsProxy(now)
 	for _, exchange := range n.exchanges.Values() {
-		if exchange.isWaiting && len(offered) > 0 {
-			exchange.isWaiting = false
-			n.sendToNeighbor(now, exchange.peer, &wirev1.CircuitMessage{NeighborStatus: &wirev1.NeighborStatus{CurrentControllerIds: offered}})
+		if offer := n.Pool.OfferProxies(exchange.receivedQuery); offer != nil {
+			exchange.receivedQuery = nil
+			n.sendToNeighbor(now, exchange.peer, &wirev1.CircuitMessage{NeighborStatus: offer})
 		}
 		// The first to answer may have lied, so a neighbor whose link comes up later is asked too.
 		needsTime := n.Pool.NeedsTime() || !exchange.hasToldTime && n.Pool.IsTimeBorrowed()
@@ -56,10 +56,13 @@ func (n *Node) superviseNeighbors(now clock.Instant) {
 			exchange.nextTimeQueryAt = now.Add(controllers.NeighborInterval)
 			n.sendToNeighbor(now, exchange.peer, &wirev1.CircuitMessage{NeighborQuery: &wirev1.NeighborQuery{NeedsTime: true}})
 		}
+		if n.Pool.IsQueryOutdated(exchange.sentQuery) {
+			exchange.sentQuery, exchange.nextQueryAt = nil, min(exchange.nextQueryAt, now.Add(controllers.NeighborInterval))
+		}
 		// Only the end that dials a link knows the other's address.
 		if needsController && now >= exchange.nextQueryAt && n.Links.Dials(exchange.peer) {
-			exchange.nextQueryAt = now.Add(queryTimeout)
-			n.sendToNeighbor(now, exchange.peer, &wirev1.CircuitMessage{NeighborQuery: new(wirev1.NeighborQuery)})
+			exchange.sentQuery, exchange.nextQueryAt = n.Pool.NewProxyQuery(), now.Add(queryTimeout)
+			n.sendToNeighbor(now, exchange.peer, &wirev1.CircuitMessage{NeighborQuery: exchange.sentQuery})
 		}
 	}
 }
@@ -89,10 +92,10 @@ func (n *Node) takeNeighborFrame(now clock.Instant, header *protocol.Header, bod
 	switch query, status := message.NeighborQuery, message.NeighborStatus; {
 	case exchange == nil:
 	case query != nil:
-		exchange.isWaiting = true
-	case len(status.GetCurrentControllerIds()) > 0:
-		exchange.nextQueryAt = now.Add(controllers.NeighborInterval)
-		n.Pool.RecordProxies(exchange.peer, status.CurrentControllerIds)
+		exchange.receivedQuery = query
+	case len(status.GetCurrentControllerIds())+len(status.GetStaleControllerIds()) > 0:
+		exchange.sentQuery, exchange.nextQueryAt = nil, now.Add(controllers.NeighborInterval)
+		n.Pool.RecordProxies(exchange.peer, status)
 	case status != nil && exchange.timeQueriedAt != 0:
 		n.Pool.HandleNeighborStatus(exchange.timeQueriedAt, status)
 		exchange.timeQueriedAt, exchange.hasToldTime = 0, status.TimeMs != 0

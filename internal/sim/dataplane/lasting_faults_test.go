@@ -24,10 +24,17 @@ func (w *world) canExchange(a, b *process) bool {
 	return a.state == stateRunning && b.state == stateRunning && !w.isCut(a, b)
 }
 
-// hasUsablePath judges by the faults alone: some controller with a valid lease reaches every router of a working path from client to host.
+// canReachController is true for a direct connection, and for one through a transit router that r dials.
+func (w *world) canReachController(r *router, c *controller) bool {
+	return w.canExchange(r.process, c.process) || w.hasProxies && slices.ContainsFunc(w.routers, func(neighbor *router) bool {
+		return r.dialedPeers[uint32(neighbor.id)] && w.canExchange(r.process, neighbor.process) && w.canExchange(neighbor.process, c.process)
+	})
+}
+
+// hasUsablePath judges by the faults alone: every router of a working path from client to host can reach some controller with a valid lease.
 func (w *world) hasUsablePath(client, host *device) bool {
 	return slices.ContainsFunc(w.controllers, func(c *controller) bool {
-		heard := slices.DeleteFunc(slices.Clone(w.routers), func(r *router) bool { return !w.canExchange(r.process, c.process) })
+		heard := slices.DeleteFunc(slices.Clone(w.routers), func(r *router) bool { return !w.canReachController(r, c) })
 		isAttached := func(d *device, r *router) bool {
 			return slices.Contains(d.routerNames, r.name) && w.canExchange(d.process, r.process)
 		}
@@ -80,6 +87,24 @@ func (r *lastingRun) splitControllers() {
 	r.cut(r.listProcesses(func(p *process) bool { return isRouter(p) && !p.router.isTransit() && r.random.IntN(2) == 0 }),
 		r.listProcesses(func(p *process) bool { return isController(p) && p != minority.process }), false)
 	r.revoke(permission{apiv1.Action_ACTION_DIAL, r.devices[len(r.devices)-1], "beta"})
+}
+
+// separateSurvivors ends the quorum, leaves each edge router one controller, and gives each host a listener that no ticket lists.
+func (r *lastingRun) separateSurvivors() {
+	r.trace("the edge routers reach different survivors")
+	for _, c := range r.controllers {
+		c.isolate()
+	}
+	for _, edge := range r.routers[:edgeCount] {
+		kept := r.drawProcess(isController)
+		r.cut([]*process{edge.process}, r.listProcesses(func(p *process) bool { return isController(p) && p != kept }), false)
+	}
+	r.isCacheEnough = false
+	for _, host := range r.hosts {
+		host.crash(stateExited)
+		host.checkpoint = nil
+		host.restart()
+	}
 }
 
 func (r *lastingRun) partitionEdgeRouter() {
@@ -163,6 +188,9 @@ func runLastingFaults(w *world) {
 	w.runFor(drawItem(w, 10*time.Second, 70*time.Second))
 
 	r := &lastingRun{world: w, isCacheEnough: w.limit != shortLimit}
+	if w.hasProxies && w.random.IntN(2) == 0 {
+		r.separateSurvivors()
+	}
 	for range 1 + w.random.IntN(3) {
 		drawItem(w, r.silenceControllers, r.splitControllers, r.splitControllers, r.partitionEdgeRouter, r.partitionEdgeRouter,
 			r.isolateEdgeRouters, r.crashRouter, r.restartHost, r.restartHost, r.interruptDevice)()
@@ -176,8 +204,17 @@ func runLastingFaults(w *world) {
 }
 
 func TestLastingFaultsLeaveUsablePathsInUse(t *testing.T) {
-	runWorlds(t, lastingSeedCount, []string{"required dials", "required streams"}, func(seed uint64, isTraced bool) *world {
+	runLastingWorlds(t, lastingSeedCount, false)
+}
+
+func TestLastingFaultsLeaveHostsReachableThroughNeighbors(t *testing.T) {
+	runLastingWorlds(t, lastingSeedCount/2, true)
+}
+
+func runLastingWorlds(t *testing.T, seedCount uint64, hasProxies bool) {
+	runWorlds(t, seedCount, []string{"required dials", "required streams"}, func(seed uint64, isTraced bool) *world {
 		w := newWorld(t, seed)
+		w.hasProxies = hasProxies
 		if isTraced {
 			w.enableTrace()
 		}

@@ -140,6 +140,24 @@ func TestRoutersThatReachDifferentControllersGetOneInCommon(t *testing.T) {
 	s.expectRequest(time.Second)
 }
 
+func TestRoutersThatReachDifferentSurvivorsFindNewHost(t *testing.T) {
+	for name, cutDelay := range map[string]time.Duration{"with the quorum": 0, "after the first query": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, enableProxies)
+			s.host.crash(stateExited)
+			s.controllers[0].crash(stateSilent)
+			s.controllers[1].isolate()
+			s.runFor(cutDelay)
+			controllers := s.listProcesses(isController)
+			s.cut(s.listRouters(1, 2), controllers[2:], false)
+			s.cut(s.listRouters(3, 4), controllers[:2], false)
+			s.host.restart()
+			s.runFor(2 * proxyBound)
+			s.expectRequest(time.Second)
+		})
+	}
+}
+
 func TestReturnOfControllersCausesNoProxyAttempt(t *testing.T) {
 	s := newScript(t, enableProxies)
 	controllers := s.listProcesses(isController)

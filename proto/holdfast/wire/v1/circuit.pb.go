@@ -324,13 +324,17 @@ func (*CircuitMessage_Load) isCircuitMessage_Body() {}
 
 func (*CircuitMessage_AttributeRequest) isCircuitMessage_Body() {}
 
-// NeighborQuery is answered once, when the neighbor has a current controller to offer. So an outage of all controllers causes no polling.
+// NeighborQuery is answered once, when the neighbor has a controller to offer that the asking router lacks. So an outage causes no polling.
 type NeighborQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answer follows at once instead, and has the time.
-	NeedsTime     bool `protobuf:"varint,1,opt,name=needs_time,json=needsTime,proto3" json:"needs_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsTime bool `protobuf:"varint,1,opt,name=needs_time,json=needsTime,proto3" json:"needs_time,omitempty"`
+	// The controllers that the asking router reaches.
+	ReachedControllerIds []uint32 `protobuf:"varint,2,rep,packed,name=reached_controller_ids,json=reachedControllerIds,proto3" json:"reached_controller_ids,omitempty"`
+	// The asking router reads NeighborStatus.stale_controller_ids.
+	AcceptsStaleControllers bool `protobuf:"varint,3,opt,name=accepts_stale_controllers,json=acceptsStaleControllers,proto3" json:"accepts_stale_controllers,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NeighborQuery) Reset() {
@@ -370,6 +374,20 @@ func (x *NeighborQuery) GetNeedsTime() bool {
 	return false
 }
 
+func (x *NeighborQuery) GetReachedControllerIds() []uint32 {
+	if x != nil {
+		return x.ReachedControllerIds
+	}
+	return nil
+}
+
+func (x *NeighborQuery) GetAcceptsStaleControllers() bool {
+	if x != nil {
+		return x.AcceptsStaleControllers
+	}
+	return false
+}
+
 // NeighborStatus is what a router knows from its own connections to controllers. Nothing proves it.
 type NeighborStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -381,8 +399,10 @@ type NeighborStatus struct {
 	BlockDigest uint64 `protobuf:"fixed64,3,opt,name=block_digest,json=blockDigest,proto3" json:"block_digest,omitempty"`
 	// The controllers with a current lease that the asking router may reach through this one.
 	CurrentControllerIds []uint32 `protobuf:"varint,4,rep,packed,name=current_controller_ids,json=currentControllerIds,proto3" json:"current_controller_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Likewise those that have no quorum, and whose lease still allows dials.
+	StaleControllerIds []uint32 `protobuf:"varint,5,rep,packed,name=stale_controller_ids,json=staleControllerIds,proto3" json:"stale_controller_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NeighborStatus) Reset() {
@@ -439,6 +459,13 @@ func (x *NeighborStatus) GetBlockDigest() uint64 {
 func (x *NeighborStatus) GetCurrentControllerIds() []uint32 {
 	if x != nil {
 		return x.CurrentControllerIds
+	}
+	return nil
+}
+
+func (x *NeighborStatus) GetStaleControllerIds() []uint32 {
+	if x != nil {
+		return x.StaleControllerIds
 	}
 	return nil
 }
@@ -1236,16 +1263,19 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\tslow_link\x18\xd2\x01 \x01(\v2\x1a.holdfast.wire.v1.SlowLinkR\bslowLink\x12G\n" +
 	"\x0eneighbor_query\x18\xb4\x01 \x01(\v2\x1f.holdfast.wire.v1.NeighborQueryR\rneighborQuery\x12J\n" +
 	"\x0fneighbor_status\x18\xb5\x01 \x01(\v2 .holdfast.wire.v1.NeighborStatusR\x0eneighborStatusB\x06\n" +
-	"\x04body\".\n" +
+	"\x04body\"\xa0\x01\n" +
 	"\rNeighborQuery\x12\x1d\n" +
 	"\n" +
-	"needs_time\x18\x01 \x01(\bR\tneedsTime\"\xa1\x01\n" +
+	"needs_time\x18\x01 \x01(\bR\tneedsTime\x124\n" +
+	"\x16reached_controller_ids\x18\x02 \x03(\rR\x14reachedControllerIds\x12:\n" +
+	"\x19accepts_stale_controllers\x18\x03 \x01(\bR\x17acceptsStaleControllers\"\xd3\x01\n" +
 	"\x0eNeighborStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"loss_index\x18\x02 \x01(\x04R\tlossIndex\x12!\n" +
 	"\fblock_digest\x18\x03 \x01(\x06R\vblockDigest\x124\n" +
-	"\x16current_controller_ids\x18\x04 \x03(\rR\x14currentControllerIds\"\xf7\x01\n" +
+	"\x16current_controller_ids\x18\x04 \x03(\rR\x14currentControllerIds\x120\n" +
+	"\x14stale_controller_ids\x18\x05 \x03(\rR\x12staleControllerIds\"\xf7\x01\n" +
 	"\fAccessUpdate\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x01 \x01(\x06R\tkeyPrefix\x12F\n" +

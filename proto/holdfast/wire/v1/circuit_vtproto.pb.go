@@ -152,6 +152,12 @@ func (m *NeighborQuery) CloneVT() *NeighborQuery {
 	}
 	r := new(NeighborQuery)
 	r.NeedsTime = m.NeedsTime
+	r.AcceptsStaleControllers = m.AcceptsStaleControllers
+	if rhs := m.ReachedControllerIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReachedControllerIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -175,6 +181,11 @@ func (m *NeighborStatus) CloneVT() *NeighborStatus {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.CurrentControllerIds = tmpContainer
+	}
+	if rhs := m.StaleControllerIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StaleControllerIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -794,6 +805,18 @@ func (this *NeighborQuery) EqualVT(that *NeighborQuery) bool {
 	if this.NeedsTime != that.NeedsTime {
 		return false
 	}
+	if len(this.ReachedControllerIds) != len(that.ReachedControllerIds) {
+		return false
+	}
+	for i, vx := range this.ReachedControllerIds {
+		vy := that.ReachedControllerIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.AcceptsStaleControllers != that.AcceptsStaleControllers {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -824,6 +847,15 @@ func (this *NeighborStatus) EqualVT(that *NeighborStatus) bool {
 	}
 	for i, vx := range this.CurrentControllerIds {
 		vy := that.CurrentControllerIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.StaleControllerIds) != len(that.StaleControllerIds) {
+		return false
+	}
+	for i, vx := range this.StaleControllerIds {
+		vy := that.StaleControllerIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1647,6 +1679,36 @@ func (m *NeighborQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsStaleControllers {
+		i--
+		if m.AcceptsStaleControllers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.ReachedControllerIds) > 0 {
+		var pksize2 int
+		for _, num := range m.ReachedControllerIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ReachedControllerIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.NeedsTime {
 		i--
 		if m.NeedsTime {
@@ -1690,14 +1752,14 @@ func (m *NeighborStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.CurrentControllerIds) > 0 {
+	if len(m.StaleControllerIds) > 0 {
 		var pksize2 int
-		for _, num := range m.CurrentControllerIds {
+		for _, num := range m.StaleControllerIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.CurrentControllerIds {
+		for _, num := range m.StaleControllerIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1707,6 +1769,26 @@ func (m *NeighborStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.CurrentControllerIds) > 0 {
+		var pksize4 int
+		for _, num := range m.CurrentControllerIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.CurrentControllerIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -2680,6 +2762,16 @@ func (m *NeighborQuery) SizeVT() (n int) {
 	if m.NeedsTime {
 		n += 2
 	}
+	if len(m.ReachedControllerIds) > 0 {
+		l = 0
+		for _, e := range m.ReachedControllerIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AcceptsStaleControllers {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2702,6 +2794,13 @@ func (m *NeighborStatus) SizeVT() (n int) {
 	if len(m.CurrentControllerIds) > 0 {
 		l = 0
 		for _, e := range m.CurrentControllerIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.StaleControllerIds) > 0 {
+		l = 0
+		for _, e := range m.StaleControllerIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -3817,6 +3916,102 @@ func (m *NeighborQuery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.NeedsTime = bool(v != 0)
+		case 2:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReachedControllerIds = append(m.ReachedControllerIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ReachedControllerIds) == 0 {
+					m.ReachedControllerIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReachedControllerIds = append(m.ReachedControllerIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedControllerIds", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsStaleControllers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsStaleControllers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3999,6 +4194,82 @@ func (m *NeighborStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CurrentControllerIds", wireType)
+			}
+		case 5:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.StaleControllerIds = append(m.StaleControllerIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.StaleControllerIds) == 0 {
+					m.StaleControllerIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.StaleControllerIds = append(m.StaleControllerIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleControllerIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
