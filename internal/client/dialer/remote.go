@@ -22,6 +22,8 @@ const (
 	maxDetachedTime = time.Minute
 	// absenceTimeout is how long a stream without a circuit waits for a listener that is offline.
 	absenceTimeout = 15 * time.Second
+	// lastCheckDelay is when that listener is looked for again, so that the answer precedes absenceTimeout.
+	lastCheckDelay = absenceTimeout - time.Second
 )
 
 // remote is a listener to which the device has streams. Those that need a new
@@ -42,9 +44,11 @@ type remote struct {
 	moving ordered.Map[*Channel, *Channel]
 	// retry spaces the resolves. Only an answer from the listener resets it.
 	retry reconcile.Retry
-	// absentAt is when a resolve first found the listener offline, or 0. absenceCause is that answer.
-	absentAt     clock.Instant
-	absenceCause error
+	// absentAt is when a resolve first found the listener offline, or 0. absenceSource gave that answer, and would
+	// announce a return. absenceCause is the last such answer, from absenceConfirmedAt.
+	absentAt, absenceConfirmedAt clock.Instant
+	absenceSource                *routerselect.Attachment
+	absenceCause                 error
 	// search asks any routers, and egressSearch only the egresses that the ingress does not reach.
 	search, egressSearch routerselect.Search
 	// wasIdle says that no stream had just been written to when the failure of search began.
@@ -130,7 +134,7 @@ func (r *remote) reconcile(now clock.Instant) {
 			// The listener is online, so absenceTimeout does not start.
 			r.retry.Record(dialer.Loop, now, err)
 		} else {
-			r.recordFailure(now, err, offer.GetReachability() != nil)
+			r.recordFailure(now, ingress, err, offer.GetReachability() != nil)
 		}
 		if !dialer.session.RenewToken(now, &r.retry, serial, err) {
 			r.failDetached(now, err)
@@ -170,20 +174,19 @@ func (r *remote) resume(now clock.Instant, ingress *routerselect.Attachment) err
 }
 
 // recordFailure delays the next resolve. The listener's absence starts with a new backoff, and ends if no controller
-// can confirm it. isWatched says that the ingress has sent a Reachability, and so will announce the listener's return.
-func (r *remote) recordFailure(now clock.Instant, err error, isWatched bool) {
+// can confirm it, or the device has been away. isWatched says that the ingress has sent a Reachability, and so will announce the listener's return.
+func (r *remote) recordFailure(now clock.Instant, ingress *routerselect.Attachment, err error, isWatched bool) {
 	if errors.Is(err, apierror.NoTerminator) || isWatched {
-		r.absenceCause = err
-		if r.absentAt == 0 {
-			r.absentAt = now
+		r.absenceCause, r.absenceConfirmedAt = err, now
+		if r.absentAt == 0 || r.absenceSource.IsClosed() {
+			r.absentAt, r.absenceSource = now, ingress
 			r.retry.Reset()
 		}
 	} else if errors.Is(err, apierror.Unavailable) {
 		r.absentAt = 0
 	}
 	r.retry.Record(r.target.dialer.Loop, now, err)
-	// The listener is looked for again just before its streams are reset.
-	if lastCheckAt := r.absentAt.Add(absenceTimeout - time.Second); r.absentAt != 0 && now < lastCheckAt {
+	if lastCheckAt := r.absentAt.Add(lastCheckDelay); r.absentAt != 0 && now < lastCheckAt {
 		r.retry.BackgroundAt = min(r.retry.BackgroundAt, lastCheckAt)
 		if isWatched {
 			r.retry.ForegroundAt = lastCheckAt
@@ -216,12 +219,13 @@ func (c *Channel) mayStillBeAnswered() bool {
 }
 
 // selectAbsenceTimeout returns how long the stream waits for a listener that is offline, or that only this ingress does
-// not reach.
+// not reach. A device that is away sees no return, so absenceTimeout applies only once the last check has been answered.
 func (c *Channel) selectAbsenceTimeout() time.Duration {
 	if c.dial != nil && (!c.dial.isCommitted() || c.remote.hasAlternative(c.dial.excluded)) {
 		return 0
 	}
-	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) && !c.mayHostSleep() {
+	isConfirmed := errors.Is(c.remote.absenceCause, apierror.NoTerminator) && c.remote.absenceConfirmedAt.Sub(c.remote.absentAt) >= lastCheckDelay
+	if isConfirmed && !c.mayHostSleep() {
 		return absenceTimeout
 	}
 	return c.computeDetachedTimeout()
