@@ -33,7 +33,8 @@ In two runs of `gray-fire.yaml --scale 0.02` on a saturated machine, 3% and 8% o
 A stream is reset, where it would have moved, if its standby reaches the host only through routers that none of its own controllers hears.
 That needs a partition in which the controllers cannot infer that the egress lives. If the standby has a link to a neighbor of the egress, they do so after about 12 s, and the stream moved for all 16 seeds.
 With two transit routers on the way, an idle stream was reset for 16 of 16 seeds, against 5 without this rule, and after a restart of the controllers for 16 against 4. The rule changed no count for a stream with unacknowledged data.
-`TestKnownIssueIdleStreamMissesStandbyWithSameControllers` shows it. A `Welcome` that names its router's links would let a device ask a standby that has a link which the ingress has lost. That is not built.
+That regression is fixed: a `Welcome` names its router's links, a `Reachability` names the ingress's lost ones, and a device asks a standby that has one of those (`TestIdleStreamMovesToStandbyWithLinkThatIngressHasLost`). After a fire both have lost the same.
+The stream then moved for 5 of 9 seeds. In the one that was traced of the others, neither route of the standby took the surviving path, and a router builds no spare route to a host that is offline (`TestKnownIssueIdleStreamMissesStandbyWhoseRoutesAvoidItsPath`).
 
 **Still open.** A device that knows routers to which it has no connection opens up to two in that same second. With no controller, or with a router of v0.4.1, it asks its standby as before.
 

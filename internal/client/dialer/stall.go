@@ -49,9 +49,9 @@ func (t *target) superviseSearches(now clock.Instant) {
 			delay = lateSearchDelay
 		}
 		// Only a late round follows a keepalive of each router, and so a Welcome from after the failure.
-		r.search.OfflineControllerIDs = nil
+		r.search.OfflineReport = nil
 		if isHostLikelyDead && slices.Contains(t.reachability.GetOffline(), r.Binding) {
-			r.search.OfflineControllerIDs = t.reachability.ControllerIds
+			r.search.OfflineReport = t.reachability
 		}
 		t.startSearch(now, &r.search, r.Binding, delay, false)
 	}

@@ -76,9 +76,9 @@ type Search struct {
 	backoff                    liveness.Backoff
 	// AsksOnlyEgresses limits the rounds to the routers for which QuerySource.IsSilentEgress holds.
 	AsksOnlyEgresses bool
-	// OfflineControllerIDs holds controllers that have found the listener offline. A router that reaches only those is
-	// on the ingress's side of any partition, so a round does not ask it.
-	OfflineControllerIDs []uint32
+	// OfflineReport is nil, or the ingress's report that the listener is offline. A round asks no router that is on the
+	// ingress's side of any partition, as far as that report shows.
+	OfflineReport *wirev1.Reachability
 	// round is nil between rounds.
 	round *searchRound
 }
@@ -123,7 +123,7 @@ func (s *Selector) StartRound(now clock.Instant, search *Search, query Query, de
 		search.backoff = liveness.Backoff{Min: minSearchInterval, Max: reconcile.MaxRetryDelay}
 		search.failedAt = now.Add(s.DrawDuration(searchJitter, 0, 1))
 	}
-	isUseless := func(a *Attachment) bool { return a != nil && a.reachesOnly(search.OfflineControllerIDs) }
+	isUseless := func(a *Attachment) bool { return a != nil && a.reachesNoMoreThan(search.OfflineReport) }
 	if !slices.ContainsFunc(s.routers, func(r *router) bool { return r.attachment != s.ingress && !isUseless(r.attachment) }) {
 		// An empty round would still wake the device twice for each listener.
 		return
@@ -177,10 +177,13 @@ func (s *Selector) StartRound(now clock.Instant, search *Search, query Query, de
 	s.Invalidate(now)
 }
 
-// reachesOnly reports whether the router's last Welcome lists a controller, and none outside controllerIDs.
-func (a *Attachment) reachesOnly(controllerIDs []uint32) bool {
-	reached := a.welcome.GetControllerIds()
-	return len(reached) > 0 && !slices.ContainsFunc(reached, func(id uint32) bool { return !slices.Contains(controllerIDs, id) })
+// reachesNoMoreThan reports whether the router's last Welcome lists a controller, no controller that report lacks, and no
+// neighbor that the sender of report has lost. report may be nil.
+func (a *Attachment) reachesNoMoreThan(report *wirev1.Reachability) bool {
+	controllerIDs := a.welcome.GetControllerIds()
+	hasOtherController := slices.ContainsFunc(controllerIDs, func(id uint32) bool { return !slices.Contains(report.GetControllerIds(), id) })
+	hasLostNeighbor := slices.ContainsFunc(a.welcome.GetLinkedNeighborIds(), func(id uint32) bool { return slices.Contains(report.GetLostNeighborIds(), id) })
+	return len(controllerIDs) > 0 && !hasOtherController && !hasLostNeighbor
 }
 
 // isSearching reports whether a round needs the connection to r, or soon may.

@@ -157,6 +157,7 @@ func (s *Server) newWelcome() *wirev1.Welcome {
 	welcome, _ := s.pool.Summarize()
 	welcome.Draining = s.pool.Config().GetDraining()
 	welcome.IsIsolated, welcome.HasLostMostLinks = s.links.IsIsolated(), s.links.HasLostMostLinks()
+	welcome.LinkedNeighborIds = s.links.ListNeighbors(true)
 	welcome.EndsFinalCircuits = true
 	welcome.DelayMs, welcome.IsLate = s.DelayMs, s.IsLate
 	welcome.MaxKeepaliveMs = uint32(protocol.MaxKeepalive.Milliseconds())

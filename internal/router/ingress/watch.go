@@ -60,6 +60,7 @@ func (s *service) describeReachability() *wirev1.Reachability {
 	if len(described.Offline) > 0 {
 		// A controller that has been heard since is on this side of any partition, even if it stalls now.
 		described.ControllerIds = s.cache.pool.ListHeardIDs(offlineAt)
+		described.LostNeighborIds = s.cache.links.ListNeighbors(false)
 	}
 	return described
 }

@@ -37,6 +37,21 @@ func (t *Table) HasLostMostLinks() bool {
 	return 2*upCount < len(t.peers)
 }
 
+// ListNeighbors returns the ascending IDs of an edge router's neighbors whose links are up, or those whose links are not.
+// A transit router may have thousands, and lists none.
+func (t *Table) ListNeighbors(isUp bool) (neighborIDs []uint32) {
+	if t.isTransit {
+		return nil
+	}
+	for peer := range t.peers {
+		if _, isLinkUp := t.FindRoundTrip(peer); isLinkUp == isUp {
+			neighborIDs = append(neighborIDs, uint32(peer))
+		}
+	}
+	slices.Sort(neighborIDs)
+	return neighborIDs
+}
+
 // IsCutOff reports whether this is an edge router that reaches no neighbor. Only then
 // does it accept a direct link, and only one that Handler.AllowsDirectLink permits.
 func (t *Table) IsCutOff() bool { return !t.isTransit && t.IsIsolated() }

@@ -1,11 +1,11 @@
 package dataplane
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -40,20 +40,9 @@ func TestKnownIssueIngressWithHalfOfItsLinksStallsStreamWithoutStandby(t *testin
 	s.expectFailure(stall > moveBound, "the stream stalled for %s, although the client's second router reaches its host", stall)
 }
 
-// The standby has a path to the host through routers 7 and 8, which no controller hears. See journal/late-search.md.
-func TestKnownIssueIdleStreamMissesStandbyWithSameControllers(t *testing.T) {
-	var local *device
-	s := newScript(t, func(s *script) {
-		s.addRouter(lastTransitID)
-		s.client, local = s.addDevice("", 1, 2), s.addDevice("alpha", 1)
-		s.client.hasRegion = true
-	})
-	s.cut(s.listRouters(7), s.listRouters(3, 4), false)
-	s.cut(s.listRouters(2), s.listRouters(8), false)
-	opened := s.openStreamToRemoteHost(local)
-	s.runFor(2 * time.Second)
-	s.cut(slices.Concat(s.listRouters(1, 5, 6), s.listProcesses(isController)), s.listRouters(3, 4, 7, 8), false)
-	s.runFor(30 * time.Second)
+// The routes of the standby avoid the draining router 7, and it builds no spare route to a host that is offline.
+func TestKnownIssueIdleStreamMissesStandbyWhoseRoutesAvoidItsPath(t *testing.T) {
+	s, opened := partitionBesideStandby(t, func(s *script) { s.commit(store.Put(s.findRouter(7).newObject(true))) })
 	s.expectFailure(opened.client.err != nil, "stream: error = %v, although the client's standby has a path to its host", opened.client.err)
 }
 

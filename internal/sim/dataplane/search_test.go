@@ -224,3 +224,28 @@ func TestIdleStreamMovesToStandbyWithOtherControllers(t *testing.T) {
 	s.runFor(22 * time.Second)
 	s.expectDelivery(opened.hosts[0], time.Second)
 }
+
+// partitionBesideStandby returns an idle stream 30 s after a partition. The client's standby has kept a path to the host
+// through routers 7 and 8, which no controller hears. prepare runs before the stream opens.
+func partitionBesideStandby(t *testing.T, prepare func(s *script)) (*script, *transfer) {
+	var local *device
+	s := newScript(t, func(s *script) {
+		s.addRouter(lastTransitID)
+		s.client, local = s.addDevice("", 1, 2), s.addDevice("alpha", 1)
+		s.client.hasRegion = true
+	})
+	s.cut(s.listRouters(7), s.listRouters(3, 4), false)
+	s.cut(s.listRouters(2), s.listRouters(8), false)
+	prepare(s)
+	opened := s.openStreamToRemoteHost(local)
+	s.runFor(2 * time.Second)
+	s.cut(slices.Concat(s.listRouters(1, 5, 6), s.listProcesses(isController)), s.listRouters(3, 4, 7, 8), false)
+	s.runFor(30 * time.Second)
+	return s, opened
+}
+
+// Without its link to router 6, one of the standby's two routes crosses router 7.
+func TestIdleStreamMovesToStandbyWithLinkThatIngressHasLost(t *testing.T) {
+	s, opened := partitionBesideStandby(t, func(s *script) { s.cut(s.listRouters(2), s.listRouters(6), false) })
+	s.expectDelivery(opened.client, time.Second)
+}

@@ -743,6 +743,8 @@ type Welcome struct {
 	MaxKeepaliveMs uint32 `protobuf:"varint,135,opt,name=max_keepalive_ms,json=maxKeepaliveMs,proto3" json:"max_keepalive_ms,omitempty"`
 	// The controllers that answer the router.
 	ControllerIds []uint32 `protobuf:"varint,240,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
+	// The neighbors of an edge router to which its link is up.
+	LinkedNeighborIds []uint32 `protobuf:"varint,241,rep,packed,name=linked_neighbor_ids,json=linkedNeighborIds,proto3" json:"linked_neighbor_ids,omitempty"`
 	// A segment with protocol.FlagFinal has ended its circuit at this router, so the device sends no CloseChannel.
 	EndsFinalCircuits bool `protobuf:"varint,110,opt,name=ends_final_circuits,json=endsFinalCircuits,proto3" json:"ends_final_circuits,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -894,6 +896,13 @@ func (x *Welcome) GetMaxKeepaliveMs() uint32 {
 func (x *Welcome) GetControllerIds() []uint32 {
 	if x != nil {
 		return x.ControllerIds
+	}
+	return nil
+}
+
+func (x *Welcome) GetLinkedNeighborIds() []uint32 {
+	if x != nil {
+		return x.LinkedNeighborIds
 	}
 	return nil
 }
@@ -1324,6 +1333,8 @@ type Reachability struct {
 	// Those of the listeners that none of controller_ids, which answer the ingress, knows to be online.
 	Offline       []uint64 `protobuf:"fixed64,240,rep,packed,name=offline,proto3" json:"offline,omitempty"`
 	ControllerIds []uint32 `protobuf:"varint,241,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
+	// With offline: the neighbors of the ingress to which its link is not up.
+	LostNeighborIds []uint32 `protobuf:"varint,242,rep,packed,name=lost_neighbor_ids,json=lostNeighborIds,proto3" json:"lost_neighbor_ids,omitempty"`
 	// As in Resolve. The lists cover only that host's listeners.
 	Host          string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1405,6 +1416,13 @@ func (x *Reachability) GetOffline() []uint64 {
 func (x *Reachability) GetControllerIds() []uint32 {
 	if x != nil {
 		return x.ControllerIds
+	}
+	return nil
+}
+
+func (x *Reachability) GetLostNeighborIds() []uint32 {
+	if x != nil {
+		return x.LostNeighborIds
 	}
 	return nil
 }
@@ -1948,7 +1966,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xf5\x05\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xa6\x06\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1970,7 +1988,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\x12\x18\n" +
 	"\ais_late\x18\xd3\x01 \x01(\bR\x06isLate\x12)\n" +
 	"\x10max_keepalive_ms\x18\x87\x01 \x01(\rR\x0emaxKeepaliveMs\x12&\n" +
-	"\x0econtroller_ids\x18\xf0\x01 \x03(\rR\rcontrollerIds\x12.\n" +
+	"\x0econtroller_ids\x18\xf0\x01 \x03(\rR\rcontrollerIds\x12/\n" +
+	"\x13linked_neighbor_ids\x18\xf1\x01 \x03(\rR\x11linkedNeighborIds\x12.\n" +
 	"\x13ends_final_circuits\x18n \x01(\bR\x11endsFinalCircuitsB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
@@ -2011,7 +2030,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\rOfferOutdated\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x12\n" +
-	"\x04host\x18} \x01(\tR\x04host\"\x92\x02\n" +
+	"\x04host\x18} \x01(\tR\x04host\"\xbf\x02\n" +
 	"\fReachability\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x16\n" +
@@ -2020,7 +2039,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\x12:\n" +
 	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\x12\x19\n" +
 	"\aoffline\x18\xf0\x01 \x03(\x06R\aoffline\x12&\n" +
-	"\x0econtroller_ids\x18\xf1\x01 \x03(\rR\rcontrollerIds\x12\x12\n" +
+	"\x0econtroller_ids\x18\xf1\x01 \x03(\rR\rcontrollerIds\x12+\n" +
+	"\x11lost_neighbor_ids\x18\xf2\x01 \x03(\rR\x0flostNeighborIds\x12\x12\n" +
 	"\x04host\x18} \x01(\tR\x04host\"\x88\x03\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
