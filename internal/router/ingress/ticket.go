@@ -186,17 +186,22 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 	return stored
 }
 
-// moveToService follows an answer that lists the listener under another service ID. A host signs for one
-// name, so that name has got the ID of successor. The circuits were allowed under the old ID, and end.
+// moveToService follows an answer that lists the listener in another ticket. With the same service ID, an edit has set or cleared
+// addressable, which ends no circuit. Otherwise the name that the host signs for has got a new ID, and the circuits were allowed under the old one.
 func (l *listener) moveToService(now clock.Instant, successor *service) {
 	previous := l.service
-	l.abortCircuits(now, newError(apierror.CircuitLost, "service_id=%d has replaced service_id=%d", successor.id, previous.id))
+	if successor.id != previous.id {
+		l.abortCircuits(now, newError(apierror.CircuitLost, "service_id=%d has replaced service_id=%d", successor.id, previous.id))
+	}
 	previous.removeListeners(now, func(held *listener) bool { return held == l })
 	if l.isDeleted() {
 		return
 	}
-	// The listener has yet to acknowledge the ends of circuits.
+	// The listener has circuits, or has yet to acknowledge their ends.
 	l.service = successor
+	previous.circuitCount -= len(l.circuits)
+	successor.circuitCount += len(l.circuits)
+	l.recordCloseOnExpiry(previous.closeOnExpiryIndexes[l.binding])
 	if l.isUnreachable() {
 		previous.setUnreachable(now, l, false, true)
 		successor.setUnreachable(now, l, true, false)

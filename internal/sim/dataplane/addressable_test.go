@@ -399,6 +399,32 @@ func TestServiceBecomesAddressableAndOrdinaryAgain(t *testing.T) {
 	}
 }
 
+// The second dial makes the ingress list the stream's listener in another ticket.
+func TestEditOfAddressableKeepsOpenStream(t *testing.T) {
+	for _, isAddressable := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_addressable=", isAddressable), func(t *testing.T) {
+			s := newScript(t)
+			openAfterEdit := func(isAddressable bool) *transfer {
+				s.commit(store.Put(&apiv1.Service{Name: "alpha", Addressable: isAddressable}))
+				s.runFor(2 * time.Second)
+				if isAddressable {
+					return s.openStream(nameHost(s.host, idlePattern))
+				}
+				return s.openStream(idlePattern)
+			}
+			earlier, later := openAfterEdit(!isAddressable), openAfterEdit(isAddressable)
+			s.runFor(time.Minute)
+			s.findHop(earlier, 1).crash(stateSilent)
+			for _, opened := range []*transfer{earlier, later} {
+				s.expectDelivery(opened.client, 2*time.Second)
+				s.expectDelivery(opened.hosts[0], 2*time.Second)
+			}
+			s.revoke(s.getDialPermission())
+			s.expectReset(healthyRevocationBound, earlier.client, earlier.hosts[0], later.client, later.hosts[0])
+		})
+	}
+}
+
 func TestIngressOfPreviousReleaseReachesNoHost(t *testing.T) {
 	s := newAddressableScript(t, func(s *script) {
 		for _, c := range s.controllers {
