@@ -144,36 +144,48 @@ func compareWithSocket(t *testing.T, command []string, scenarios map[string]scen
 func TestBindingForPythonMatchesSocket(t *testing.T) {
 	requirePackages(t)
 	compareWithSocket(t, installPythonScenarios(t), map[string]scenarioEnd{
-		"echo_recv_with_signals":                  endsWithEOF,
-		"echo_readline_with_signals":              endsWithEOF,
-		"echo_readline_with_timeouts":             endsWithEOF,
-		"refuse_text_after_timeout":               endsWithEOF,
-		"send_with_signals":                       endsWithEOF,
-		"flush_with_signals":                      endsWithEOF,
-		"stop_reader_by_shutdown":                 endsWithEOF,
-		"refuse_pickle":                           endsWithEOF,
-		"close_in_forked_worker":                  endsWithEOF,
-		"close_before_os_exit":                    endsWithEOF,
-		"close_before_interrupt":                  endsWithEOF,
-		"fork_in_mid_stream":                      endsWithEOF,
-		"write_in_atexit":                         endsWithEOF,
-		"close_client_with_unflushed_file":        endsWithEOF,
-		"close_client_with_file_of_worker":        endsWithEOF,
-		"write_in_finalizer":                      endsWithEOF,
-		"return_with_text_in_wrapper":             endsWithEOF,
-		"exit_after_close_before_files":           endsWithEOF,
-		"exit_in_client_after_close_before_files": endsWithEOF,
-		"collect_after_close_before_reader":       endsWithEOF,
-		"collect_after_close_before_writer":       endsWithEOF,
-		"return_after_close_beside_idle_pool":     endsWithEOF,
-		"exit_after_write_that_follows_close":     endsWithReportedReset,
-		"exit_during_join_of_threads":             endsWithReportedReset,
-		"close_generator_in_with":                 endsWithReportedReset,
-		"raise_in_with":                           endsWithReset,
-		"raise_uncaught":                          endsWithReportedReset,
-		"exit_in_signal_handler":                  endsWithReportedReset,
-		"crash_in_thread":                         endsWithReportedReset,
-		"exit_beside_daemon_writer":               endsWithReportedReset,
+		"echo_recv_with_signals":                    endsWithEOF,
+		"echo_readline_with_signals":                endsWithEOF,
+		"echo_readline_with_timeouts":               endsWithEOF,
+		"refuse_text_after_timeout":                 endsWithEOF,
+		"send_with_signals":                         endsWithEOF,
+		"flush_with_signals":                        endsWithEOF,
+		"stop_reader_by_shutdown":                   endsWithEOF,
+		"refuse_pickle":                             endsWithEOF,
+		"close_in_forked_worker":                    endsWithEOF,
+		"close_before_os_exit":                      endsWithEOF,
+		"close_before_interrupt":                    endsWithEOF,
+		"fork_in_mid_stream":                        endsWithEOF,
+		"write_in_atexit":                           endsWithEOF,
+		"close_client_with_unflushed_file":          endsWithEOF,
+		"close_client_with_file_of_worker":          endsWithEOF,
+		"write_in_finalizer":                        endsWithEOF,
+		"return_with_text_in_wrapper":               endsWithEOF,
+		"exit_after_close_before_files":             endsWithEOF,
+		"exit_in_client_after_close_before_files":   endsWithEOF,
+		"collect_after_close_before_reader":         endsWithEOF,
+		"collect_after_close_before_writer":         endsWithEOF,
+		"return_after_close_beside_idle_pool":       endsWithEOF,
+		"return_with_wrapper_beside_daemon":         endsWithEOF,
+		"write_to_wrapper_in_atexit_beside_daemon":  endsWithEOF,
+		"exit_after_close_before_wrapper":           endsWithEOF,
+		"exit_in_client_after_close_before_wrapper": endsWithEOF,
+		"close_client_with_text_in_wrapper":         endsWithEOF,
+		"write_text_to_unbuffered_file":             endsWithEOF,
+		"flush_after_close":                         endsWithEOF,
+		"flush_wrapper_before_os_exit":              endsWithEOF,
+		"collect_unflushed_file":                    endsWithEOF,
+		"collect_unflushed_wrapper":                 endsWithEOF,
+		"collect_unflushed_wrapper_of_raw_file":     endsWithEOF,
+		"raise_after_late_write_to_wrapper":         endsWithReset,
+		"exit_after_write_that_follows_close":       endsWithReportedReset,
+		"exit_during_join_of_threads":               endsWithReportedReset,
+		"close_generator_in_with":                   endsWithReportedReset,
+		"raise_in_with":                             endsWithReset,
+		"raise_uncaught":                            endsWithReportedReset,
+		"exit_in_signal_handler":                    endsWithReportedReset,
+		"crash_in_thread":                           endsWithReportedReset,
+		"exit_beside_daemon_writer":                 endsWithReportedReset,
 	})
 }
 
@@ -187,25 +199,11 @@ func TestBindingForJavaMatchesSocket(t *testing.T) {
 		"raise_uncaught":               endsWithReportedReset,
 		"return_before_exit_of_worker": endsWithEOF,
 		"raise_before_exit_of_worker":  endsWithReportedReset,
-		"terminate_in_mid_stream":      endsWithReportedReset,
+		// The JVM tells only a thread's own handler of its exception, and forgets that handler when the thread ends.
+		"replace_handler_after_writes":   endsWithEOF,
+		"replace_handler_between_writes": endsWithReportedReset,
+		"terminate_in_mid_stream":        endsWithReportedReset,
 	})
-}
-
-func TestBindingKnownIssueExitGivesEOFToUnfinishedStream(t *testing.T) {
-	requirePackages(t)
-	listener, identityPath := listenForScenarios(t)
-	for scenario, install := range map[string]func(*testing.T) []string{
-		"return_with_wrapper_beside_daemon": installPythonScenarios,
-		"raise_with_replaced_handler":       installJavaScenarios,
-	} {
-		t.Run(scenario, func(t *testing.T) {
-			outcome := runBindingScenario(t, listener, install(t), scenario, identityPath)
-			if outcome.readError != nil || len(outcome.data) == len(formatScenarioRecords()) {
-				t.Fatalf("the known issue no longer shows: size=%d error=%v\n%s", len(outcome.data), outcome.readError, outcome.stderr)
-			}
-			t.Skip("expected failure: the peer reads a part of the stream and EOF, as from a socket")
-		})
-	}
 }
 
 func TestBindingForCMatchesSocket(t *testing.T) {

@@ -10,7 +10,7 @@ import sys
 import threading
 import warnings
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from types import TracebackType
 from typing import IO, Any, TypeVar, Union
 
@@ -19,6 +19,7 @@ from ._cancellation import Deadline, is_main_thread
 from ._errors import Closed
 from ._exit import MainProgram
 from ._files import has_unfinished_write, open_file
+from ._wrappers import find_wrappers, get_innermost_file
 
 Buffer = Union[bytes, bytearray, memoryview]
 _Self = TypeVar("_Self", bound="_Socket")
@@ -73,18 +74,16 @@ class Connection(_Socket):
         super().__init__(handle, client)
         # This says for the ID of each open raw file whether it is writable.
         self._open_files: dict[int, bool] = {}
-        self._output_files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
+        # This has every layer of each output file.
+        self._output_files: weakref.WeakSet[Any] = weakref.WeakSet()
         self._is_closing = self._is_unfinished = self._is_reset_reported = False
         # This is set while only its files keep a closed connection open, and nothing has been written since the close.
         self._is_complete = False
         # This is set in place of _is_complete if another thread that had written was alive at the close.
         self._is_complete_after_join = False
-        # The IDs of the output files that were written to since their last flush, and of the raw files that the program may have wrapped.
-        self._unflushed_file_ids: set[int] = set()
-        # This is the thread that has written, until _has_several_writers.
-        self._writer: threading.Thread | None = None
-        self._has_several_writers = False
-        self._later_writers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+        self._writers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+        # The second is set once a thread other than the main thread has written.
+        self._has_writer = self._has_other_writer = False
 
     def recv(self, size: int) -> bytes:
         """Returns b"" only after every byte that the peer wrote, or after SHUT_RD. Any other end raises ConnectionReset."""
@@ -110,6 +109,7 @@ class Connection(_Socket):
         return Deadline(self._timeout).transfer("read", self._handle, pointer, len(view))
 
     def send(self, data: Buffer) -> int:
+        self._record_writer()
         for count in self._write(memoryview(data).cast("B"), 0, Deadline(self._timeout)):
             return count
         raise AssertionError
@@ -117,36 +117,31 @@ class Connection(_Socket):
     def sendall(self, data: Buffer) -> None:
         """If it ends after queuing a part of data, closing the connection or its output resets it."""
         view, deadline = memoryview(data).cast("B"), Deadline(self._timeout)
+        self._record_writer()
         offset = next(self._write(view, len(view), deadline))
         while offset < len(view):
             offset += next(self._write(view[offset:], len(view) - offset, deadline))
 
     def _write(self, view: memoryview, remaining_size: int, deadline: Deadline) -> Iterator[int]:
-        self._record_writer()
         chunk = view[:_CHUNK_SIZE].tobytes()
         return deadline.transfer("write_part", self._handle, chunk, len(chunk), remaining_size)
 
-    def _record_writer(self) -> bool:
-        """Returns whether the exit has begun, from when on a file must not hold data back."""
+    def _record_writer(self, has_new_data: bool = True) -> bool:
+        """Returns whether the exit has begun, from when on a file must not hold data back. A flush has no new data."""
         thread = threading.current_thread()
-        self._is_complete_after_join = False
-        if self._writer is None:
-            self._writer = thread
+        if thread not in self._writers:
             _USED_CONNECTIONS[self._handle] = self
-        elif self._writer is not thread:
-            self._has_several_writers = True
-            self._later_writers.add(thread)
-        if _is_exiting or self._is_complete:
-            self._is_complete = False
-            self._update_exit_action()
+            self._has_writer, self._has_other_writer = True, self._has_other_writer or not is_main_thread()
+            self._writers.add(thread)
+        if has_new_data:
+            self._is_complete_after_join = False
+            if _is_exiting or self._is_complete:
+                self._is_complete = False
+                self._update_exit_action()
         return _is_exiting
 
-    def _is_only_writer(self, thread: threading.Thread) -> bool:
-        return self._writer is thread and not self._has_several_writers
-
     def _has_other_live_writer(self) -> bool:
-        threads = set(threading.enumerate()) - {threading.current_thread()}
-        return any(thread is self._writer or thread in self._later_writers for thread in threads)
+        return any(thread is not threading.current_thread() and thread in self._writers for thread in threading.enumerate())
 
     def _has_open_output_file(self) -> bool:
         return any(self._open_files.values())
@@ -157,46 +152,68 @@ class Connection(_Socket):
             return self._timeout
         return 0 if self._is_unfinished else _EXIT_FLUSH_TIMEOUT
 
-    def _flush_files(self, timeout: float | None) -> None:
-        """Leaves the connection unfinished if a file may still hold data."""
-        files = [file for file in list(self._output_files) if not file.closed]
+    def _list_output_files(self) -> list[Any]:
+        """Omits the files that are closed, or detached from their buffer."""
+        files = []
+        for file in list(self._output_files):
+            with contextlib.suppress(ValueError):
+                if not file.closed:
+                    files.append(file)
+        return files
+
+    def _flush_files(self, wrappers: Sequence[Any], timeout: float | None) -> None:
+        """Flushes wrappers, which are of _find_own_wrappers, and the files. Leaves the connection unfinished if one may still hold data."""
+        files = [*wrappers, *self._list_output_files()]
         # This timeout also limits a write that another thread begins after the check below.
-        own_timeout, self._timeout, is_complete = self._timeout, timeout, self._is_complete
+        own_timeout, self._timeout = self._timeout, timeout
         try:
             # The flush would wait for another thread that is blocked in the file.
             if self._has_other_live_writer() and any(map(has_unfinished_write, files)):
                 self._is_unfinished = True
                 return
             for file in files:
-                file.flush()
-            self._is_complete = is_complete
-        except OSError as error:
+                # Another thread may have closed the file meanwhile.
+                with contextlib.suppress(ValueError):
+                    file.flush()
+        # The RuntimeError is that of a signal handler which has interrupted a write to the file.
+        except (OSError, RuntimeError) as error:
             self._is_unfinished = True
             warnings.warn(f"cannot flush a file of a holdfast.Connection: {error}", RuntimeWarning)
         finally:
             self._timeout = own_timeout
 
+    def _review_completion(self) -> bool:
+        """Returns _is_complete, which the end of another writer may have set."""
+        if self._is_complete_after_join and not self._has_other_live_writer():
+            self._is_complete = True
+        return self._is_complete
+
     def _update_exit_action(self) -> None:
         """A program that has run to its end has finished what only its main thread wrote. Another thread may be in mid-stream."""
-        is_finished = not self._is_unfinished and (self._is_complete or _has_main_returned and self._is_only_writer(threading.main_thread()))
-        # os._exit flushes no file, and the collector may finalize a raw file before its buffer.
-        is_finished = is_finished and (_is_exiting or not self._has_open_output_file() or not self._unflushed_file_ids)
-        # The collector runs the finalizer before it closes the files, the last of which ends a finished connection.
-        self._finalized_handles[0] = 0 if is_finished else self._handle
+        is_finished = not self._is_unfinished and (self._is_complete or _has_main_returned and self._has_writer and not self._has_other_writer)
+        # An exit that skips _prepare_connections_for_exit flushes no file.
+        is_finished = is_finished and (_is_exiting or not self._has_open_output_file())
         if not _library.is_forked():
             with contextlib.suppress(Closed):
                 _library.call("set_closed_at_exit", self._handle, is_finished)
 
-    def _prepare_for_exit(self) -> None:
-        if self._is_complete_after_join and not self._has_other_live_writer():
-            self._is_complete = True
-        if self._is_complete or self._is_only_writer(threading.main_thread()):
-            self._flush_files(_EXIT_FLUSH_TIMEOUT)
+    def _prepare_for_exit(self, wrappers: Sequence[Any], flushes_open_connection: bool = True) -> None:
+        """close has emptied the wrappers, so data in one was written later, and its flush clears _is_complete."""
+        if self._review_completion() or flushes_open_connection and not self._has_other_writer:
+            self._flush_files(wrappers, _EXIT_FLUSH_TIMEOUT)
         self._update_exit_action()
+
+    def _add_file(self, raw: object, is_writable: bool) -> None:
+        self._open_files[id(raw)] = is_writable
+        if is_writable:
+            self._output_files.add(raw)
+        _USED_CONNECTIONS[self._handle] = self
+        _CONNECTIONS_WITH_FILES.add(self)
 
     def _release_file(self, file_id: int) -> None:
         self._open_files.pop(file_id, None)
-        self._unflushed_file_ids.discard(file_id)
+        if not self._open_files:
+            _CONNECTIONS_WITH_FILES.discard(self)
         # The interpreter's finalization closes every file, whether or not the program has finished with it.
         if sys.is_finalizing():
             self._update_exit_action()
@@ -224,12 +241,15 @@ class Connection(_Socket):
         if not self._open_files:
             self._close_handle()
             return
+        # Only a flush shows whether the program has written to its wrapper, and separates that data from a later write.
+        may_flush = not (self._is_unfinished or self._has_other_live_writer() or _library.is_forked())
+        if may_flush and (wrappers := _find_own_wrappers([self])[self]):
+            self._flush_files(wrappers, self._get_file_timeout())
         # An output file that nothing has written to, or that another thread uses, is in mid-stream.
-        self._is_complete = not self._has_open_output_file() or self._writer is not None and not self._has_other_live_writer()
-        self._is_complete_after_join = not self._is_complete and self._writer is not None
-        _USED_CONNECTIONS[self._handle] = self
+        self._is_complete = not self._has_open_output_file() or self._has_writer and not self._has_other_live_writer()
+        self._is_complete_after_join = not self._is_complete and self._has_writer
         if _is_exiting:
-            self._prepare_for_exit()
+            self._prepare_for_exit([])
         else:
             self._update_exit_action()
 
@@ -257,44 +277,75 @@ class Connection(_Socket):
         return open_file(self, mode, buffering, encoding, newline)
 
 
-# The connections that were written to, or closed before their files.
+# The connections that were written to, or have had a file.
 _USED_CONNECTIONS: weakref.WeakValueDictionary[int, Connection] = weakref.WeakValueDictionary()
+# This keeps the collector from finalizing a connection before its files.
+_CONNECTIONS_WITH_FILES: set[Connection] = set()
 _is_exiting = _has_main_returned = False
 
 
-def _list_used_connections() -> list[Connection]:
-    """Returns those that are open in this process."""
+def _list_used_connections(client: object = None) -> list[Connection]:
+    """Returns those that are open in this process, and belong to client unless that is None."""
     connections = [reference() for reference in _USED_CONNECTIONS.valuerefs()]
-    return [connection for connection in connections if connection and connection._finalizer.alive and not _library.is_forked()]
+    return [found for found in connections if found and found._finalizer.alive and client in (None, found._client) and not _library.is_forked()]
+
+
+def _find_own_wrappers(connections: Sequence[Connection]) -> dict[Connection, list[Any]]:
+    """Returns for each of connections the program's own buffers around its output files, the outermost first."""
+    wrappers: dict[Connection, list[Any]] = {connection: [] for connection in connections}
+    files = [file for connection in connections for file in connection._list_output_files() if get_innermost_file(file).may_be_wrapped]
+    for wrapper in find_wrappers(files):
+        connection = getattr(get_innermost_file(wrapper), "connection", None)
+        if connection in wrappers and wrapper not in connection._output_files:
+            wrappers[connection].append(wrapper)
+    return wrappers
 
 
 def close_complete_connections(client: object, timeout: float | None) -> None:
     """Ends the connections of client that the program has closed, and that only their files keep open."""
-    for connection in _list_used_connections():
-        if connection._client is client and connection._is_complete:
-            connection._flush_files(timeout)
+    for connection, wrappers in _find_own_wrappers(_list_used_connections(client)).items():
+        if connection._review_completion():
+            connection._flush_files(wrappers, timeout)
+        if connection._is_complete:
             connection._close_handle()
 
 
 def prepare_connections_for_close(client: object, timeout: float | None) -> None:
     """Keeps the close of client from giving the end of the stream to a peer that lacks the data of a file."""
-    for connection in _list_used_connections():
-        if connection._client is client:
-            connection._flush_files(timeout)
-            if connection._is_unfinished:
-                abandon_handle(connection._handle, is_reported=True)
+    for connection, wrappers in _find_own_wrappers(_list_used_connections(client)).items():
+        connection._flush_files(wrappers, timeout)
+        if connection._is_unfinished:
+            abandon_handle(connection._handle, is_reported=True)
 
 
-def _prepare_connections_for_exit(main_program: MainProgram) -> None:
-    """Closes nothing, because other atexit functions may still write. The library ends the connections after the interpreter's finalization."""
-    global _is_exiting, _has_main_returned
-    _is_exiting, _has_main_returned = True, main_program.has_returned()
-    for connection in _list_used_connections():
-        connection._prepare_for_exit()
+def _prepare_connections_for_exit(flushes_open_connections: bool) -> None:
+    """Closes nothing, because finalizers may still write. The library ends the connections after the interpreter's finalization."""
+    global _is_exiting
+    _is_exiting = True
+    for connection, wrappers in _find_own_wrappers(_list_used_connections()).items():
+        connection._prepare_for_exit(wrappers, flushes_open_connections)
 
 
-# atexit holds the only reference to the MainProgram, and drops it before the finalization.
-atexit.register(_prepare_connections_for_exit, MainProgram())
+class _ExitHook:
+    """atexit holds the only reference, and drops it between its last function and the interpreter's finalization."""
+
+    def __init__(self) -> None:
+        self._main_program = MainProgram()
+
+    def __call__(self) -> None:
+        global _has_main_returned
+        _has_main_returned = self._main_program.has_returned()
+        _prepare_connections_for_exit(flushes_open_connections=True)
+
+    def __del__(self) -> None:
+        """A later atexit function may have written to a wrapper."""
+        for connection, wrappers in _find_own_wrappers(_list_used_connections() if _is_exiting else []).items():
+            if wrappers and not connection._is_unfinished:
+                connection._prepare_for_exit(wrappers)
+
+
+atexit.register(_ExitHook())
+_library.IMMEDIATE_EXIT_HOOKS.append(lambda: _prepare_connections_for_exit(flushes_open_connections=False))
 
 
 class Listener(_Socket):

@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import errno
 import io
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import IO, TYPE_CHECKING, Any
 
 from ._cancellation import Deadline
 from ._errors import Error, Timeout
+from ._wrappers import close_after_collection, get_innermost_file
 
 if TYPE_CHECKING:
     from ._connection import Connection
@@ -27,28 +29,28 @@ def open_file(connection: Connection, mode: str, buffering: int, encoding: str, 
     if mode == "r":
         file = io.TextIOWrapper(io.BufferedReader(raw, size), encoding, newline=newline)
     elif mode == "w":
-        file = _TextWriter(_Writer(raw, size), encoding, newline=newline)
+        file = _TextWriter(_Writer(raw, size), encoding, newline)
     elif raw.is_buffered:
         file = _Writer(raw, size) if mode == "wb" else _Reader(raw)
-    if "w" in mode and raw.is_buffered:
-        connection._output_files.add(file)
-    connection._unflushed_file_ids.discard(id(raw))
+    raw.may_be_wrapped = False
     return file  # type: ignore[no-any-return]
 
 
 def has_unfinished_write(file: Any) -> bool:
-    """Reports whether a thread is inside the raw write of a buffered output file, or the last such write has failed."""
-    return bool(getattr(file, "buffer", file).raw._has_failed)
+    """Reports whether a thread is inside the raw write of a buffered file, or the last such write has failed."""
+    raw = get_innermost_file(file)
+    return raw is not file and bool(raw._has_failed)
 
 
-def _flush_file(file: object, connection: Connection, flush: Callable[[], None]) -> None:
-    """Discards the ID of file before the flush, so that a concurrent write adds it again."""
-    try:
-        connection._unflushed_file_ids.discard(id(file))
-        flush()
-    except BaseException:
-        connection._unflushed_file_ids.add(id(file))
-        raise
+def _finalize_file(file: Any) -> None:
+    # The finalizer of an io object ignores errors too. A failed write has left the connection unfinished.
+    with contextlib.suppress(Exception):
+        raw = get_innermost_file(file)
+        # Only the collector of cycles clears the weak references to an object before it finalizes that.
+        if raw._is_writable and file not in raw.connection._output_files:
+            close_after_collection(file)
+        else:
+            file.close()
 
 
 class RawFile(io.RawIOBase):
@@ -56,16 +58,17 @@ class RawFile(io.RawIOBase):
         self.connection, self.is_buffered, self._is_writable, self._is_text = connection, is_buffered, is_writable, is_text
         # This is set from the start of a read or a write until it has succeeded.
         self._has_failed = False
-        self.has_timed_out = False
-        connection._open_files[id(self)] = is_writable
+        self.has_timed_out = self.may_be_wrapped = False
+        connection._add_file(self, is_writable)
+
+    __del__ = _finalize_file
 
     def readable(self) -> bool:
         return not self._is_writable
 
     def writable(self) -> bool:
-        # The constructors of io.TextIOWrapper and io.BufferedWriter call this, and their buffers cannot be inspected.
-        if self._is_writable:
-            self.connection._unflushed_file_ids.add(id(self))
+        # The constructors of io.TextIOWrapper and io.BufferedWriter call this.
+        self.may_be_wrapped = self._is_writable
         return self._is_writable
 
     def _begin_transfer(self) -> None:
@@ -93,6 +96,12 @@ class RawFile(io.RawIOBase):
     def write(self, data: Any) -> int:
         self._begin_transfer()
         view = memoryview(data).cast("B")
+        # Only an io.BufferedWriter, which passes a memoryview, is certain to use the count. A socket with no timeout writes everything.
+        if not self.is_buffered and not (self.may_be_wrapped and isinstance(data, memoryview)) and self.connection._get_file_timeout() is None:
+            self.connection.sendall(view)
+            self._has_failed = False
+            return len(view)
+        self.connection._record_writer(has_new_data=not self.is_buffered)
         # A buffered file writes the rest itself, so all of view belongs together.
         for count in self.connection._write(view, len(view) if self.is_buffered else 0, Deadline(self.connection._get_file_timeout())):
             self._has_failed = False
@@ -100,7 +109,7 @@ class RawFile(io.RawIOBase):
         raise AssertionError
 
     def close(self) -> None:
-        if self._has_failed and self._is_writable and self.is_buffered:
+        if self._has_failed and self._is_writable and (self.is_buffered or self.may_be_wrapped):
             self.connection._is_unfinished = True
         super().close()
         self.connection._release_file(id(self))
@@ -108,34 +117,33 @@ class RawFile(io.RawIOBase):
 
 class _Writer(io.BufferedWriter):
     raw: RawFile
+    __del__ = _finalize_file
+
+    def __init__(self, raw: RawFile, size: int) -> None:
+        super().__init__(raw, size)
+        raw.connection._output_files.add(self)
 
     def write(self, data: Any) -> int:
-        is_exiting = self.raw.connection._record_writer()
-        try:
-            count = super().write(data)
-        finally:
-            self.raw.connection._unflushed_file_ids.add(id(self))
+        # A _TextWriter has recorded its data.
+        is_exiting = self.raw.connection._record_writer(has_new_data=not self.raw._is_text)
+        count = super().write(data)
         if is_exiting:
             self.flush()
         return count
 
-    def flush(self) -> None:
-        _flush_file(self, self.raw.connection, super().flush)
-
 
 class _TextWriter(io.TextIOWrapper):
     buffer: Any
+    __del__ = _finalize_file
+
+    def __init__(self, buffer: _Writer, encoding: str, newline: str | None) -> None:
+        super().__init__(buffer, encoding, newline=newline)
+        buffer.raw.connection._output_files.add(self)
 
     def write(self, text: str) -> int:
         if self.buffer.raw.connection._record_writer() and not self.write_through:
             self.reconfigure(write_through=True)
-        try:
-            return super().write(text)
-        finally:
-            self.buffer.raw.connection._unflushed_file_ids.add(id(self))
-
-    def flush(self) -> None:
-        _flush_file(self, self.buffer.raw.connection, super().flush)
+        return super().write(text)
 
 
 class _Reader(io.BufferedIOBase):

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import functools
 import math
 import os
+from collections.abc import Callable
 from ctypes import c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any, NoReturn
@@ -19,6 +21,9 @@ class Failure(ctypes.Structure):
     def create_error(self) -> Error:
         return create_error(self.flags, self.code.decode(), self.message.decode())
 
+
+# os._exit calls these before it delivers the queued data.
+IMMEDIATE_EXIT_HOOKS: list[Callable[[], None]] = []
 
 _HANDLE = c_uint64
 _FAILURE = ctypes.POINTER(Failure)
@@ -74,10 +79,12 @@ def _register_exit_hooks(library: ctypes.CDLL) -> None:
 
     @functools.wraps(exit_process)
     def deliver_and_exit(status: int) -> NoReturn:
-        try:
-            prepare_exit()
-        finally:
-            exit_process(status)
+        with contextlib.ExitStack() as stack:
+            stack.callback(exit_process, status)
+            stack.callback(prepare_exit)
+            for hook in IMMEDIATE_EXIT_HOOKS:
+                hook()
+        raise AssertionError
 
     setattr(os, "_exit", deliver_and_exit)
 

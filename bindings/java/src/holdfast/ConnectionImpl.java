@@ -109,7 +109,10 @@ final class ConnectionImpl extends SocketImpl {
         if (!Thread.currentThread().getName().equals("main")) {
             hasOtherWriter = true;
             ExitHook.removeConnection(handle);
-        } else if (!hasMainWriter) {
+            return;
+        }
+        ExitHook.installFailureRecorder();
+        if (!hasMainWriter) {
             hasMainWriter = true;
             ExitHook.addConnection(handle);
         }

@@ -26,8 +26,12 @@ final class ExitHook {
     }
 
     static synchronized void addConnection(long handle) {
+        WRITERS.put(handle, Thread.currentThread());
+    }
+
+    /** The main thread calls this before each write, because the program may have replaced its handler since the last. */
+    static void installFailureRecorder() {
         Thread mainThread = Thread.currentThread();
-        WRITERS.put(handle, mainThread);
         if (!(mainThread.getUncaughtExceptionHandler() instanceof FailureRecorder)) {
             mainThread.setUncaughtExceptionHandler(new FailureRecorder(mainThread.getUncaughtExceptionHandler()));
         }

@@ -40,9 +40,13 @@ public final class RunScenario {
                     throw new IllegalStateException("the scenario's failure");
                 }
             }
-            case "raise_with_replaced_handler" -> {
-                socket.getOutputStream().write(data, 0, 1000);
+            case "replace_handler_between_writes", "replace_handler_after_writes" -> {
+                int firstSize = arguments[0].contains("between") ? 1000 : data.length;
+                socket.getOutputStream().write(data, 0, firstSize);
                 Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> failure.printStackTrace());
+                if (firstSize < data.length) {
+                    socket.getOutputStream().write(data, firstSize, data.length - firstSize);
+                }
                 exitAfterCurrentThread();
                 throw new IllegalStateException("the scenario's failure");
             }

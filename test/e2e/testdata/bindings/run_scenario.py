@@ -239,6 +239,95 @@ def return_with_wrapper_beside_daemon() -> None:
     """The thread's frame keeps the interpreter from finalizing this module's globals."""
     threading.Thread(target=lambda: time.sleep(600), daemon=True).start()
     return_with_text_in_wrapper()
+    # A socket loses that text.
+    if IS_SOCKET:
+        KEPT[0].flush()
+
+
+def write_to_wrapper_in_atexit_beside_daemon() -> None:
+    threading.Thread(target=lambda: time.sleep(600), daemon=True).start()
+    file = io.BufferedWriter(connect().makefile("wb", 0))
+    KEPT.append(file)
+    file.write(DATA[:-100])
+    EXIT_FUNCTIONS.append(lambda: file.write(DATA[-100:]))
+    if IS_SOCKET:
+        EXIT_FUNCTIONS.append(file.flush)
+
+
+def close_before_wrapper(client: Any = None, end: int = len(DATA)) -> Any:
+    """Returns a wrapper that holds the last 50 bytes of DATA[:end]."""
+    with connect(client) as connection:
+        wrapper = io.TextIOWrapper(connection.makefile("wb"))
+        wrapper.write(DATA[:end - 50].decode())
+        wrapper.write(DATA[end - 50:end].decode())
+    return wrapper
+
+
+def exit_after_close_before_wrapper() -> None:
+    KEPT.append(close_before_wrapper())
+    sys.exit(0)
+
+
+def exit_in_client_after_close_before_wrapper() -> None:
+    with open_client() as client:
+        KEPT.append(close_before_wrapper(client))
+        sys.exit(0)
+
+
+def raise_after_late_write_to_wrapper() -> None:
+    with open_client() as client:
+        KEPT.append(close_before_wrapper(client, len(DATA) - 50))
+        KEPT[0].write(DATA[-50:].decode())
+        raise AlarmError
+
+
+def close_client_with_text_in_wrapper() -> None:
+    with open_client() as client:
+        KEPT.append(io.TextIOWrapper(connect(client).makefile("wb")))
+        KEPT[0].writelines(record.decode() for record in RECORDS)
+
+
+def write_text_to_unbuffered_file() -> None:
+    with connect() as connection, io.TextIOWrapper(connection.makefile("wb", 0)) as wrapper:
+        wrapper.write(DATA.decode())
+
+
+def flush_after_close() -> None:
+    close_before_files()
+    KEPT[1].flush()
+    sys.exit(0)
+
+
+def flush_wrapper_before_os_exit() -> None:
+    wrapper = close_before_wrapper()
+    wrapper.flush()
+    os._exit(0)
+
+
+def collect_after_close(open_file: Callable[[Any], Any], data: bytes | str) -> None:
+    with connect() as connection:
+        cycle = [open_file(connection)]
+        cycle.append(cycle)
+        cycle[0].write(data[:-50])
+    cycle[0].write(data[-50:])
+    # The collector may finalize a socket's raw file first, and so discard the buffers.
+    if IS_SOCKET:
+        cycle[0].flush()
+    del connection, cycle
+    gc.collect()
+    os._exit(0)
+
+
+def collect_unflushed_file() -> None:
+    collect_after_close(lambda connection: connection.makefile("w"), DATA.decode())
+
+
+def collect_unflushed_wrapper() -> None:
+    collect_after_close(lambda connection: io.TextIOWrapper(connection.makefile("wb")), DATA.decode())
+
+
+def collect_unflushed_wrapper_of_raw_file() -> None:
+    collect_after_close(lambda connection: io.BufferedWriter(connection.makefile("wb", 0)), DATA)
 
 
 def close_before_files(client: Any = None) -> None:
