@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 
 	"github.com/wirrin-logistics/holdfast/internal/system/textfile"
@@ -48,9 +49,15 @@ func checkExportComplete(file *textfile.File) error {
 		beginLineNumber = 1
 	}
 	for text := range bytes.Lines(file.Text) {
-		if line++; bytes.HasPrefix(text, []byte(endMarker)) {
+		line++
+		// An export that follows a cut within a line starts on that line.
+		start, hasBeginLine := bytes.CutSuffix(text, []byte(beginLine))
+		if bytes.HasPrefix(start, []byte(endMarker)) {
 			beginLineNumber = 0
-		} else if bytes.HasPrefix(text, []byte(beginMarker)) {
+		} else if hasBeginLine && len(start) > len("# ") && bytes.HasPrefix([]byte(beginLine), start) {
+			beginLineNumber = cmp.Or(beginLineNumber, line)
+		}
+		if hasBeginLine || bytes.HasPrefix(text, []byte(beginMarker)) {
 			if beginLineNumber != 0 {
 				break
 			}
@@ -66,7 +73,7 @@ func checkExportComplete(file *textfile.File) error {
 // CheckPrunable refuses a file that Parse accepts, if it may be the rest of a truncated export whose beginMarker an edit has removed or moved.
 // Without a prune such a file is allowed, because it may be an excerpt.
 func CheckPrunable(fileName string, data []byte) error {
-	file, err := decodeText(fileName, data, MaxManifestSize)
+	file, err := decodeManifest(fileName, data)
 	if err != nil {
 		return err
 	}

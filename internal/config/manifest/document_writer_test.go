@@ -68,3 +68,23 @@ func TestEditedExportIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondExportHidesNoTruncation(t *testing.T) {
+	export, second := writeExport(t), beginLine+"---\n# exported\nkind: Service\nname: added\n"+endMarker+"\n"
+	for length := len("# B"); length < len(export)-len("\n"); length++ {
+		if _, err := Parse("f", []byte(export[:length]+second)); err == nil || !strings.Contains(err.Error(), "f:1: the export is truncated") {
+			t.Fatalf("Parse(%q) has error=%v, expected one that reports the truncation", export[:length]+second, err)
+		}
+	}
+	for _, text := range []string{export + second, strings.TrimSuffix(export, "\n") + second, "\ufeff" + export + "\ufeff" + second, export + "---\n\ufeffkind: Service\nname: added\n"} {
+		if transaction, err := Parse("f", []byte(text)); err != nil || len(transaction.Puts) != exportedObjectCount+1 {
+			t.Errorf("Parse(%q) has object_count=%d error=%v, expected %d", text, len(transaction.GetPuts()), err, exportedObjectCount+1)
+		}
+	}
+}
+
+func TestBlankFileIsEmpty(t *testing.T) {
+	if _, err := Parse("f", []byte("\r\n")); !errors.Is(err, ErrEmptyFile) {
+		t.Errorf("error=%v, expected ErrEmptyFile", err)
+	}
+}

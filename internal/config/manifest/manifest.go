@@ -28,7 +28,7 @@ const (
 // ErrNoObject is in the chain of the error for a file that holds only comments or empty documents.
 var ErrNoObject = errors.New("the file defines no object")
 
-// ErrEmptyFile is ErrNoObject for a file with no text, which a failed export may have left.
+// ErrEmptyFile is ErrNoObject for a file with only white space, which a failed export may have left.
 var ErrEmptyFile = fmt.Errorf("%w: it is empty, as after a failed export", ErrNoObject)
 
 // Parse returns the transaction that puts the objects of a YAML or JSON file and
@@ -36,11 +36,11 @@ var ErrEmptyFile = fmt.Errorf("%w: it is empty, as after a failed export", ErrNo
 // It may exceed the limits of a transaction, and then needs a Reduction.
 // Dangling names are found when the transaction is applied, or by Check.
 func Parse(fileName string, data []byte) (*apiv1.Transaction, error) {
-	file, err := decodeText(fileName, data, MaxManifestSize)
+	file, err := decodeManifest(fileName, data)
 	if err != nil {
 		return nil, err
 	}
-	if len(file.Text) == 0 {
+	if len(bytes.TrimSpace(file.Text)) == 0 {
 		return nil, fmt.Errorf("%w: %s: %w", apierror.InvalidArgument, file.FormatSource(1), ErrEmptyFile)
 	}
 	if err := cmp.Or(checkExportComplete(file), file.CheckCharacters()); err != nil {
@@ -141,6 +141,15 @@ func decodeText(fileName string, data []byte, maxSize int) (*textfile.File, erro
 		return nil, apierror.New(apierror.InvalidArgument, "%q has size=%d, above limit=%d", fileName, len(data), maxSize)
 	}
 	return textfile.Decode(fileName, data)
+}
+
+// decodeManifest also drops the byte order mark of each later file of a concatenation.
+func decodeManifest(fileName string, data []byte) (*textfile.File, error) {
+	file, err := decodeText(fileName, data, MaxManifestSize)
+	if laterMark := []byte("\n\ufeff"); err == nil && bytes.Contains(file.Text, laterMark) {
+		file.Text = bytes.ReplaceAll(file.Text, laterMark, []byte("\n"))
+	}
+	return file, err
 }
 
 // lookalikePunctuation holds the quotes and separators that word processors and
