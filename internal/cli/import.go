@@ -88,7 +88,14 @@ func (a *application) importIdentities(ctx context.Context, api *apiclient.Clien
 
 // checkLaterBatches returns the refusal of the first batch that the cluster would refuse after an earlier one has committed.
 func checkLaterBatches(ctx context.Context, api *apiclient.Client, identities []*apiv1.Object) error {
-	for batch := range slices.Chunk(identities[min(importBatchSize, len(identities)):], importBatchSize) {
+	if len(identities) <= importBatchSize {
+		return nil
+	}
+	// A dry run needs no quorum. This read refuses at once without one, and its index keeps a lagging controller from judging the batches.
+	if _, err := api.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CLUSTER_SETTINGS}, Linearizable: true}); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(identities[importBatchSize:], importBatchSize) {
 		if _, err := api.Apply(ctx, &apiv1.ApplyRequest{DryRun: true, Transaction: &apiv1.Transaction{Puts: batch}}); err != nil {
 			return err
 		}
