@@ -17,11 +17,8 @@ import (
 func (e *edit) checkSelfEnrolledGains() error {
 	adopted := map[objectID]bool{}
 	for _, object := range e.transaction.Puts {
-		if len(object.GetIdentity().GetPublicKey())+len(object.GetRouter().GetPublicKey()) > 0 {
-			kind := ObjectKind(object)
-			if id := e.findKeyCreatedID(kind, ObjectName(object)); id != 0 {
-				adopted[objectID{kind, id}] = true
-			}
+		if kind := ObjectKind(object); e.isAdoption(object) {
+			adopted[objectID{kind, e.findKeyCreatedID(kind, ObjectName(object))}] = true
 		}
 	}
 	for _, object := range e.transaction.Puts {

@@ -101,3 +101,19 @@ func TestPutWithKeyIsNotOmittedForSelfEnrolledIdentity(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyWithNoEffectIsRefusedBeforeRevision4(t *testing.T) {
+	f, stated := newSelfEnrolledFixture(t), newScannerIdentity("fleet")
+	stated.PublicKey = deriveKey("a")
+	if err := f.CheckNameClaims(Put(stated)); !errors.Is(err, apierror.Conflict) {
+		t.Errorf("error = %v for the key alone, expected CONFLICT", err)
+	}
+	replaced := stated.CloneVT()
+	replaced.PublicKey = deriveKey("c")
+	if err := errors.Join(f.CheckNameClaims(Put(stated, newNamedPolicy("planned"))), f.CheckNameClaims(Put(replaced))); err != nil {
+		t.Errorf("error = %v for the key beside its policy or for a new key, expected none", err)
+	}
+	f.apply(BuildActivation())
+	f.apply(Put(stated))
+	f.apply(Put(newNamedPolicy("planned")))
+}
