@@ -23,7 +23,7 @@ When every address is unreachable, the client's next flow would choose the same 
 Refusing flows with a backoff would delay a sole server's return by seconds. So the host rejects a caller's flow once, and admits the one that comes back.
 The first version took the caller's next flow for that one. With a dead and a live host on real processes, 5 of 20 consecutive flows were still lost, so it must now come at least 250 ms later.
 
-**Cost.** A client with one host loses about 300 ms on each new flow for up to a minute after an ICMP error. A caller that opens several flows a second has up to half of them admitted to the dead target: with one dead host of two, 290 of 1,200 flows at 200 a second were lost, against 591 in v0.4.1.
+**Cost.** A client with one host loses about 300 ms on each new flow for up to a minute after an ICMP error. A caller that opens several flows a second has up to half of them admitted to the dead target: with one dead host of two, 290 of 1,200 flows at 200 a second were lost, against 591 in v0.4.1. [The client now avoids that host](bugs/udp-flows-admitted-to-dead-target.md).
 A server that takes a flow's first datagram, never replies and stops within 5 s could have it repeated to another address, as could one whose trial another address answered. [Both repetitions are gone](bugs/udp-datagram-repeated.md).
 
 ## Which port

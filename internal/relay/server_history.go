@@ -18,7 +18,7 @@ const (
 	minRepeatDelay = 900 * time.Millisecond
 	// A caller's flow counts as a rejected one's repetition from handoffDelay until maxHandoffAge after that rejection.
 	maxHandoffAge = 4 * handoffDelay
-	// maxHandoffCount bounds the rejections that are kept for one caller and target. Further flows are admitted.
+	// maxHandoffCount bounds the rejections that are kept for one caller and target. With that many, a repetition consumes none.
 	maxHandoffCount = 64
 )
 
@@ -131,10 +131,13 @@ func (h *serverHistory) shouldHandOff(caller, target string) bool {
 	rejections, _ := h.handoffs.Get(key)
 	rejections = slices.DeleteFunc(rejections, func(rejectedAt time.Time) bool { return time.Since(rejectedAt) >= maxHandoffAge })
 	isRepetition := len(rejections) > 0 && time.Since(rejections[0]) >= handoffDelay
-	if isRepetition || len(rejections) == maxHandoffCount {
-		h.handoffs.Add(caller, key, rejections[1:])
-		return false
+	switch {
+	case len(rejections) == maxHandoffCount:
+	case isRepetition:
+		rejections = rejections[1:]
+	default:
+		rejections = append(rejections, time.Now())
 	}
-	h.handoffs.Add(caller, key, append(rejections, time.Now()))
-	return true
+	h.handoffs.Add(caller, key, rejections)
+	return !isRepetition
 }

@@ -252,7 +252,7 @@ func (d *dial) tryOpen(now clock.Instant) bool {
 // selectListener returns a listener that the dial may open and that excluded does not hold, or nil.
 func (d *dial) selectListener(now clock.Instant, excluded []uint64) *offeredListener {
 	if d.heldChannel == nil {
-		return d.target.selectListener(now, excluded)
+		return d.selectPreferredListener(now, excluded)
 	}
 	held := d.target.findOffered(d.heldChannel.remote.Binding)
 	// A listener that has just closed or become unhealthy has no weight, and frees the data with its own refusal.
@@ -448,6 +448,9 @@ func (d *dial) recordFailure(now clock.Instant, err error) failedOpen {
 	}
 	if d.isRefused && !slices.Contains(d.refusers, binding) {
 		d.refusers = append(d.refusers, binding)
+	}
+	if d.isRefused {
+		d.recordFlowRefusal(now, binding, err)
 	}
 	if channel.hasSentEarlyData && !d.isRefused && d.heldChannel == nil {
 		d.mayHaveDelivered = true

@@ -58,6 +58,7 @@ type target struct {
 	remotes ordered.Map[uint64, *remote]
 	// resumeTimeoutMs is the last that an ingress has reported, or nil.
 	resumeTimeoutMs *uint32
+	flowRefusals    []flowRefusal
 
 	// waiting holds the dials that have no channel, oldest first.
 	waiting  []*dial
