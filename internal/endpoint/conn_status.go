@@ -8,6 +8,8 @@ type Status struct {
 	WrittenSize, DeliveredSize uint64
 	// IsWritable says that WaitWritable would not block.
 	IsWritable bool
+	// IsWithinPeerWindow and IsEndDelivered are as in stream.Machine.
+	IsWithinPeerWindow, IsEndDelivered bool
 	// HasEnded is set once the stream has completed or was reset.
 	HasEnded bool
 }
@@ -17,10 +19,19 @@ func (c *Conn) GetStatus() Status {
 	c.driver.Lock()
 	defer c.driver.Unlock()
 	status := Status{WrittenSize: c.stream.GetWrittenSize(), DeliveredSize: c.stream.GetDeliveredSize(), HasEnded: c.stream.HasEnded()}
+	status.IsWithinPeerWindow, status.IsEndDelivered = c.stream.IsWithinPeerWindow(), c.stream.IsEndDelivered()
 	if !c.isSuspended() {
 		status.ReadableSize, status.IsWritable = c.stream.GetUnreadSize(), c.stream.IsWritable()
 	}
 	return status
+}
+
+// AbortAfterDelivery is as in stream.Machine.
+func (c *Conn) AbortAfterDelivery() {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	c.stream.AbortAfterDelivery(c.driver.Now())
+	c.HandleChange()
 }
 
 // WaitWritable blocks until TryWrite would queue data or fail. It fails only for a closed Conn or a deadline.

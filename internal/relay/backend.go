@@ -173,6 +173,7 @@ func (b *Backend) serveStream(ctx context.Context, client Conn, target address.T
 	stopAborting := context.AfterFunc(ctx, func() {
 		isUndelivered.Store(getOutputState(server) == OutputPending && (clientEnd.isComplete.Load() || clientEnd.refusesWrites()))
 		serverEnd.closeIfComplete()
+		serverEnd.abortSourceIfDelivered()
 		p.abort()
 	})
 	untrack := b.trackForwarding(client, target, server, p.abort)

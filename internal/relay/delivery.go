@@ -3,7 +3,18 @@ package relay
 import (
 	"net"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	overlay "github.com/wirrin-logistics/holdfast/internal/endpoint"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
+
+// maxFlushSize bounds the data for which a reset waits longer than drainTimeout. It exceeds a server's refusal, and
+// keeps a canceled transfer from occupying a slow path.
+const maxFlushSize = 64 << 10
+
+// statusReporter is an overlay connection.
+type statusReporter interface{ GetStatus() overlay.Status }
 
 // minDeliveryPollInterval is the first interval of awaitDelivery. It doubles up to watchDelay.
 const minDeliveryPollInterval = 500 * time.Microsecond
@@ -31,8 +42,8 @@ func (e *endpoint) awaitDelivery() {
 	}
 }
 
-// flushBeforeReset waits up to drainTimeout until the peer of an overlay connection has its data, such as a server's refusal.
-// A reset overtakes the data that waits behind other streams, and discards it.
+// flushBeforeReset waits until the peer of an overlay connection has its data, such as a server's refusal. A reset overtakes
+// the data that waits behind other streams, and discards it. After drainTimeout it waits only while awaitsOnlyNetwork.
 func flushBeforeReset(conn net.Conn) {
 	output, isOverlay := conn.(interface{ RequestFlush() (isPending bool) })
 	if !isOverlay {
@@ -40,11 +51,51 @@ func flushBeforeReset(conn net.Conn) {
 	}
 	deadline := time.Now().Add(drainTimeout)
 	pollDelivery(func() deliveryState {
-		if output.RequestFlush() && time.Now().Before(deadline) {
+		if output.RequestFlush() && (time.Now().Before(deadline) || awaitsOnlyNetwork(conn)) {
 			return deliveryPending
 		}
 		return deliveryUnknown
 	})
+}
+
+// awaitsOnlyNetwork reports whether the pending data of conn is small and needs no read by the peer, which may be blocked in a write.
+// The stream's own timeout bounds such a wait.
+func awaitsOnlyNetwork(conn net.Conn) bool {
+	reporter, isOverlay := conn.(statusReporter)
+	if !isOverlay {
+		return false
+	}
+	status := reporter.GetStatus()
+	return status.IsWithinPeerWindow && status.WrittenSize-status.DeliveredSize <= maxFlushSize
+}
+
+// IsEndDelivered reports whether the server behind a half-closed overlay connection has received all data. It is true for another connection.
+func IsEndDelivered(conn net.Conn) bool {
+	reporter, isOverlay := conn.(statusReporter)
+	return !isOverlay || reporter.GetStatus().IsEndDelivered
+}
+
+// IsResetAfterDelivery reports whether err, the failure of conn, is the stop of a relay whose server had received all data of conn.
+func IsResetAfterDelivery(conn net.Conn, err error) bool {
+	reporter, isOverlay := conn.(statusReporter)
+	if !isOverlay || !apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_STOPPED_AFTER_DELIVERY) {
+		return false
+	}
+	status := reporter.GetStatus()
+	return status.DeliveredSize == status.WrittenSize
+}
+
+// abortSourceIfDelivered gives the other connection the reset of IsResetAfterDelivery, if the peer of conn has all of its data.
+func (e *endpoint) abortSourceIfDelivered() {
+	source, isOverlay := e.other.conn.(interface{ AbortAfterDelivery() })
+	if !isOverlay {
+		return
+	}
+	e.other.input.readMutex.Lock()
+	defer e.other.input.readMutex.Unlock()
+	if !isDisconnectedSocket(e.conn) && e.getDeliveryState() == deliveryProven {
+		source.AbortAfterDelivery()
+	}
 }
 
 // pollDelivery returns the first result of getState that is not deliveryPending.

@@ -5,7 +5,10 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	overlay "github.com/wirrin-logistics/holdfast/internal/endpoint"
 )
 
 // congestedStream is an overlay connection whose peer acknowledges at the requiredCount-th RequestFlush.
@@ -44,4 +47,45 @@ func TestResetFollowsQueuedDataWithinDrainTimeout(t *testing.T) {
 			t.Errorf("required_count=%d: the stream was not reset", requiredCount)
 		}
 	}
+}
+
+// delayedStream is a congestedStream whose peer acknowledges after drainTimeout.
+type delayedStream struct {
+	congestedStream
+	status overlay.Status
+}
+
+func (s *delayedStream) GetStatus() overlay.Status { return s.status }
+
+func TestResetAwaitsRefusalThatOnlyTheNetworkDelays(t *testing.T) {
+	for status, isAwaited := range map[overlay.Status]bool{
+		{WrittenSize: 100, IsWithinPeerWindow: true}:              true,
+		{WrittenSize: 100}:                                        false,
+		{WrittenSize: maxFlushSize + 1, IsWithinPeerWindow: true}: false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			delayed := &delayedStream{congestedStream{requiredCount: int32(10 * drainTimeout / watchDelay)}, status}
+			flushBeforeReset(delayed)
+			if isDelivered := !delayed.RequestFlush(); isDelivered != isAwaited {
+				t.Errorf("status=%+v: is_delivered=%t at the reset, expected %t", status, isDelivered, isAwaited)
+			}
+		})
+	}
+}
+
+func TestBurstOfFlowsToUnreachableTargetIsHandedOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		history := newServerHistory()
+		for index := range 2 * maxHandoffCount {
+			if !history.shouldHandOff("laptop", "dns:53") {
+				t.Fatalf("flow index=%d was admitted before any could have come back", index)
+			}
+		}
+		time.Sleep(handoffDelay)
+		for index := range 2 * maxHandoffCount {
+			if history.shouldHandOff("laptop", "dns:53") {
+				t.Fatalf("the repetition of flow index=%d was rejected", index)
+			}
+		}
+	})
 }

@@ -40,8 +40,7 @@ func ServeHTTP(ctx context.Context, listener net.Listener, getTable TableFunc, d
 		client := relay.NewMonitoredConn(incoming)
 		session := &httpSession{
 			ctx: ctx, client: client, requests: messageSource{Reader: bufio.NewReader(client)},
-			released: releasedServers{slots: make(chan struct{}, maxReleasedServers), uploadLost: make(chan struct{}, 1)},
-			touch:    touch, getTable: getTable, dial: dial, logger: logger,
+			released: newReleasedServers(), touch: touch, getTable: getTable, dial: dial, logger: logger,
 		}
 		return session.serve()
 	})
@@ -71,7 +70,7 @@ type httpSession struct {
 	requests messageSource
 	// server is the connection of the last request, or nil.
 	server   *serverConn
-	released releasedServers
+	released *releasedServers
 	touch    func()
 	getTable TableFunc
 	dial     DialFunc
@@ -97,7 +96,8 @@ func (c *serverConn) closeOutput() bool {
 
 // mayHaveLostUpload reports whether the connection has failed with an unconfirmed body. It requires that the watch has ended.
 func (c *serverConn) mayHaveLostUpload() bool {
-	return c.hasUnconfirmedBody && c.responses.watchError != nil && !relay.IsEOF(c.responses.watchError)
+	err := c.responses.watchError
+	return c.hasUnconfirmedBody && err != nil && !relay.IsEOF(err) && !relay.IsResetAfterDelivery(c.conn, err)
 }
 
 // serve has the result of a connectFunc.
@@ -125,8 +125,11 @@ func (s *httpSession) closeClient(action sessionAction) {
 	})
 	defer discarder.Wait()
 	defer s.client.Close()
-	s.releaseServer()
-	if action == actionClose && !s.released.awaitUploads() {
+	if s.server != nil {
+		s.released.startRelease(s.ctx, s.server, s.client, action == actionClose)
+		s.server = nil
+	}
+	if (action == actionClose || action == actionDrainAndClose) && !s.released.awaitUploads() {
 		action = actionDeliverAndAbort
 	}
 	if action == actionClose || action == actionDrainAndClose {
@@ -202,7 +205,7 @@ func (s *httpSession) awaitRequest() (*httpRequest, error) {
 // releaseServer gives up the server's connection between two exchanges.
 func (s *httpSession) releaseServer() {
 	if s.server != nil {
-		s.released.startRelease(s.ctx, s.server, s.client)
+		s.released.startRelease(s.ctx, s.server, s.client, false)
 		s.server = nil
 	}
 }
@@ -222,7 +225,10 @@ func (s *httpSession) connectServer(hostPort string) error {
 }
 
 func (s *httpSession) serveConnect(request *httpRequest) sessionAction {
-	s.releaseServer()
+	// A pipe cannot report the loss of an earlier upload.
+	if s.releaseServer(); !s.released.awaitUploads() {
+		return actionDeliverAndAbort
+	}
 	conn, err := s.dialHost(request.target)
 	if err != nil {
 		// What the client has sent after its request is not another request.

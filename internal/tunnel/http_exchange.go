@@ -72,6 +72,9 @@ func runExchange(session *httpSession, request *httpRequest, header string) sess
 	switch {
 	case err != nil:
 		return x.reportMissingResponse(err)
+	case response.status == http.StatusSwitchingProtocols && !session.released.awaitUploads():
+		x.abort()
+		return actionDeliverAndAbort
 	case response.status == http.StatusSwitchingProtocols && request.bodySize != 0:
 		return x.relayUpgradedStreams(response)
 	case response.status == http.StatusSwitchingProtocols:
@@ -239,7 +242,7 @@ func (x *httpExchange) relayResponse(response *httpResponse) sessionAction {
 	keepsClient := (keepsServer || outlivesServer) && !x.mayOmitBody() && !x.mustDecode(response)
 	x.server.hasUnconfirmedBody = x.request.bodySize != 0
 	err := x.copyResponse(response, keepsClient)
-	switch action := x.finishExchange(err, x.uploadEnded, relay.IsEOF(err) || x.mustDecode(response)); {
+	switch action := x.finishExchange(err, x.uploadEnded, relay.IsEOF(err)); {
 	case action != actionContinue:
 		return action
 	case !keepsClient || !x.isRequestRead.Load():
@@ -306,6 +309,9 @@ func (x *httpExchange) awaitUpload(uploadEnded <-chan struct{}, hasServerEnded b
 	serverEnded := responses.watchEnded
 	for {
 		if hasServerEnded {
+			if !x.session.released.awaitUploads() {
+				return false, errUploadInterrupted
+			}
 			_ = x.session.client.CloseWrite()
 			serverEnded = nil
 		}

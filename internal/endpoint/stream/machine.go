@@ -117,6 +117,8 @@ type activity struct {
 	isMeasured bool
 	// isAborted says that each segment is a reset.
 	isAborted bool
+	// isAbortedAfterDelivery is set by AbortAfterDelivery.
+	isAbortedAfterDelivery bool
 	// isResetAnswered says that the peer has shown that it has the reset.
 	isResetAnswered bool
 	// isFailureReported says that the application has caused the failure or was told of it.
@@ -387,7 +389,7 @@ func (m *Machine) completeSegment(outgoing Segment) Segment {
 		}
 	}
 	if m.isAborted {
-		outgoing = Segment{Counter: m.counter, Flags: outgoing.Flags&m.selectResetFlags() | FlagReset, RoundTrip: outgoing.RoundTrip, Payload: abortCause}
+		outgoing = Segment{Counter: m.counter, Flags: outgoing.Flags&m.selectResetFlags() | FlagReset, RoundTrip: outgoing.RoundTrip, Payload: m.selectAbortCause()}
 	}
 	m.receiver.fillAck(m.account, &outgoing)
 	if m.isEndAckWithheld() {

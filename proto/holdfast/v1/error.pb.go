@@ -147,6 +147,8 @@ const (
 	ErrorReason_ERROR_REASON_HOST_FORBIDDEN ErrorReason = 145
 	// NO_TERMINATOR because the host that a dial names has no listener that takes connections.
 	ErrorReason_ERROR_REASON_HOST_OFFLINE ErrorReason = 125
+	// CONFLICT in the reset of a relay that stops. Its server has not failed, and has received all data that the reset acknowledges.
+	ErrorReason_ERROR_REASON_STOPPED_AFTER_DELIVERY ErrorReason = 171
 )
 
 // Enum value maps for ErrorReason.
@@ -159,15 +161,17 @@ var (
 		4:   "ERROR_REASON_LISTENER_CLOSED",
 		145: "ERROR_REASON_HOST_FORBIDDEN",
 		125: "ERROR_REASON_HOST_OFFLINE",
+		171: "ERROR_REASON_STOPPED_AFTER_DELIVERY",
 	}
 	ErrorReason_value = map[string]int32{
-		"ERROR_REASON_UNSPECIFIED":      0,
-		"ERROR_REASON_ROUTER_FORBIDDEN": 1,
-		"ERROR_REASON_HOST_CLOSED":      2,
-		"ERROR_REASON_TARGET_UNHEALTHY": 3,
-		"ERROR_REASON_LISTENER_CLOSED":  4,
-		"ERROR_REASON_HOST_FORBIDDEN":   145,
-		"ERROR_REASON_HOST_OFFLINE":     125,
+		"ERROR_REASON_UNSPECIFIED":            0,
+		"ERROR_REASON_ROUTER_FORBIDDEN":       1,
+		"ERROR_REASON_HOST_CLOSED":            2,
+		"ERROR_REASON_TARGET_UNHEALTHY":       3,
+		"ERROR_REASON_LISTENER_CLOSED":        4,
+		"ERROR_REASON_HOST_FORBIDDEN":         145,
+		"ERROR_REASON_HOST_OFFLINE":           125,
+		"ERROR_REASON_STOPPED_AFTER_DELIVERY": 171,
 	}
 )
 
@@ -306,7 +310,7 @@ const file_holdfast_v1_error_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\x0f\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x10\x12\x1b\n" +
 	"\x17ERROR_CODE_CIRCUIT_LOST\x10\x11\x12\x17\n" +
-	"\x13ERROR_CODE_REJECTED\x10\x12*\xf2\x01\n" +
+	"\x13ERROR_CODE_REJECTED\x10\x12*\x9c\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dERROR_REASON_ROUTER_FORBIDDEN\x10\x01\x12\x1c\n" +
@@ -314,7 +318,8 @@ const file_holdfast_v1_error_proto_rawDesc = "" +
 	"\x1dERROR_REASON_TARGET_UNHEALTHY\x10\x03\x12 \n" +
 	"\x1cERROR_REASON_LISTENER_CLOSED\x10\x04\x12 \n" +
 	"\x1bERROR_REASON_HOST_FORBIDDEN\x10\x91\x01\x12\x1d\n" +
-	"\x19ERROR_REASON_HOST_OFFLINE\x10}B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\x19ERROR_REASON_HOST_OFFLINE\x10}\x12(\n" +
+	"#ERROR_REASON_STOPPED_AFTER_DELIVERY\x10\xab\x01B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_error_proto_rawDescOnce sync.Once
