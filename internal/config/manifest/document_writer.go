@@ -52,12 +52,13 @@ func checkExportComplete(file *textfile.File) error {
 		line++
 		// An export that follows a cut within a line starts on that line.
 		start, hasBeginLine := bytes.CutSuffix(text, []byte(beginLine))
-		if bytes.HasPrefix(start, []byte(endMarker)) {
+		isEnd := bytes.HasPrefix(start, []byte(endMarker))
+		if isEnd {
 			beginLineNumber = 0
 		} else if hasBeginLine && len(start) > len("# ") && bytes.HasPrefix([]byte(beginLine), start) {
 			beginLineNumber = cmp.Or(beginLineNumber, line)
 		}
-		if hasBeginLine || bytes.HasPrefix(text, []byte(beginMarker)) {
+		if hasBeginLine && (isEnd || beginLineNumber != 0) || bytes.HasPrefix(text, []byte(beginMarker)) {
 			if beginLineNumber != 0 {
 				break
 			}
