@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
@@ -79,8 +80,10 @@ type httpSession struct {
 
 // serverConn is a connection to a service.
 type serverConn struct {
-	conn      net.Conn
-	hostPort  string
+	conn     net.Conn
+	hostPort string
+	// route is the result of findHeldRoute before the dial.
+	route     address.Route
 	responses messageSource
 	// isReused is set once it has carried a complete exchange.
 	isReused bool
@@ -210,15 +213,17 @@ func (s *httpSession) releaseServer() {
 	}
 }
 
-// connectServer keeps the previous connection if that leads to hostPort, and its server has sent nothing since its response.
+// connectServer keeps the previous connection if that leads to the present service of hostPort, and its server has sent nothing since its response.
 func (s *httpSession) connectServer(hostPort string) error {
-	if s.server != nil && s.server.hostPort == hostPort && !isClosed(s.server.responses.watchEnded) {
+	route := s.findHeldRoute(hostPort)
+	isSameDestination := s.server != nil && s.server.hostPort == hostPort && s.server.route == route
+	if isSameDestination && !isClosed(s.server.responses.watchEnded) {
 		return nil
 	}
 	s.releaseServer()
 	conn, err := s.dialHost(hostPort)
 	if err == nil {
-		s.server = &serverConn{conn: conn, hostPort: hostPort, responses: messageSource{Reader: bufio.NewReader(conn)}}
+		s.server = &serverConn{conn: conn, hostPort: hostPort, route: route, responses: messageSource{Reader: bufio.NewReader(conn)}}
 		s.server.responses.watchForMessage()
 	}
 	return err
@@ -252,15 +257,33 @@ func (s *httpSession) joinConnections(reply string) sessionAction {
 	return actionJoin
 }
 
-func (s *httpSession) dialHost(hostPort string) (net.Conn, error) {
+func parseConnectRequest(hostPort string) (connectRequest, error) {
 	host, portText, splitError := net.SplitHostPort(hostPort)
 	port, portError := strconv.ParseUint(portText, 10, 16)
 	if errors.Join(splitError, portError) != nil || host == "" {
-		return nil, newSyntaxError("target=%.256q, expected HOST:PORT", hostPort)
+		return connectRequest{}, newSyntaxError("target=%.256q, expected HOST:PORT", hostPort)
 	}
-	request := connectRequest{name: host, port: uint16(port)}
 	if ip, err := netip.ParseAddr(host); err == nil {
-		request.name, request.ip = "", ip.Unmap()
+		return connectRequest{ip: ip.Unmap(), port: uint16(port)}, nil
+	}
+	return connectRequest{name: host, port: uint16(port)}, nil
+}
+
+// findHeldRoute looks hostPort up without waiting for a list of services. It returns the zero value if no one service covers it.
+func (s *httpSession) findHeldRoute(hostPort string) (route address.Route) {
+	ended, cancel := context.WithCancel(s.ctx)
+	cancel()
+	if request, err := parseConnectRequest(hostPort); err == nil {
+		table, _ := s.getTable(ended, false)
+		route, _ = request.findRoute(table)
+	}
+	return route
+}
+
+func (s *httpSession) dialHost(hostPort string) (net.Conn, error) {
+	request, err := parseConnectRequest(hostPort)
+	if err != nil {
+		return nil, err
 	}
 	conn, failure, err := request.dial(s.ctx, getClientAddress(s.client), s.getTable, s.dial, s.logger)
 	if err != nil {
