@@ -1,9 +1,9 @@
 # Python lost the data in a wrapper or in a collected file
 
-**Found by** a tester (a model) of the bindings, and the last case by reading.
+**Found by** a tester (a model) of the bindings, and the last case by another.
 
 **Symptom.** A program closed its connection while an output file was open. If the collector found that file unflushed, or `sys.exit` found text in the program's own `io.TextIOWrapper`, the server read 122,880 of 300,100 bytes and a reset. That was a regression of the rule for the exit.
-If the wrapper was never finalized, or an exception left the client's `with` block, the server read EOF without the text. A wrapper around an unbuffered file lost whatever a short write had left over.
+If the wrapper was never finalized, or an exception left the client's `with` block, the server read EOF without the text. A wrapper around an unbuffered file lost whatever a short write had left over, and so did `pickle.dump`: 262,153 bytes of 32 MiB arrived, and EOF.
 
 **Cause.** The binding guessed whether a buffer held data, and could not reach the program's own. The collector finalizes a cycle in any order, and ran the connection's finalizer first. `io.TextIOWrapper` ignores the count of a write.
 

@@ -17,7 +17,7 @@ from typing import IO, Any, TypeVar, Union
 from . import _library
 from ._cancellation import Deadline, is_main_thread
 from ._errors import Closed
-from ._exit import MainProgram
+from ._exit import CallStack, MainProgram
 from ._files import has_unfinished_write, open_file
 from ._wrappers import find_wrappers, get_innermost_file
 
@@ -84,6 +84,12 @@ class Connection(_Socket):
         self._writers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
         # The second is set once a thread other than the main thread has written.
         self._has_writer = self._has_other_writer = False
+        # This is set by a close that leaves an output file open.
+        self._closing_stack: CallStack | None = None
+        # This says that the program has left such a file to its finalizer, and possibly by an exception.
+        self._has_abandoned_file = False
+        # This says that a sendall has failed after a part of its data. No caller can know which part to send again.
+        self._has_partial_write = False
 
     def recv(self, size: int) -> bytes:
         """Returns b"" only after every byte that the peer wrote, or after SHUT_RD. Any other end raises ConnectionReset."""
@@ -118,13 +124,21 @@ class Connection(_Socket):
         """If it ends after queuing a part of data, closing the connection or its output resets it."""
         view, deadline = memoryview(data).cast("B"), Deadline(self._timeout)
         self._record_writer()
-        offset = next(self._write(view, len(view), deadline))
-        while offset < len(view):
-            offset += next(self._write(view[offset:], len(view) - offset, deadline))
+        offset = 0
+        try:
+            while True:
+                for count in self._write(view[offset:], len(view) - offset, deadline):
+                    offset += count
+                    break
+                if offset == len(view):
+                    return
+        except BaseException:
+            self._has_partial_write = self._has_partial_write or 0 < offset < len(view)
+            raise
 
     def _write(self, view: memoryview, remaining_size: int, deadline: Deadline) -> Iterator[int]:
         chunk = view[:_CHUNK_SIZE].tobytes()
-        return deadline.transfer("write_part", self._handle, chunk, len(chunk), remaining_size)
+        return deadline.transfer("write_part", self._handle, chunk, len(chunk), sys.maxsize if self._has_partial_write else remaining_size)
 
     def _record_writer(self, has_new_data: bool = True) -> bool:
         """Returns whether the exit has begun, from when on a file must not hold data back. A flush has no new data."""
@@ -135,6 +149,8 @@ class Connection(_Socket):
             self._writers.add(thread)
         if has_new_data:
             self._is_complete_after_join = False
+            if self._closing_stack:
+                self._closing_stack.record_writer()
             if _is_exiting or self._is_complete:
                 self._is_complete = False
                 self._update_exit_action()
@@ -210,6 +226,10 @@ class Connection(_Socket):
         _USED_CONNECTIONS[self._handle] = self
         _CONNECTIONS_WITH_FILES.add(self)
 
+    def _record_dropped_file(self) -> None:
+        if self._closing_stack and not sys.is_finalizing() and not self._closing_stack.is_released_normally():
+            self._has_abandoned_file = True
+
     def _release_file(self, file_id: int) -> None:
         self._open_files.pop(file_id, None)
         if not self._open_files:
@@ -218,6 +238,8 @@ class Connection(_Socket):
         if sys.is_finalizing():
             self._update_exit_action()
         elif self._is_closing and not self._has_open_output_file():
+            if self._has_abandoned_file and not (self._is_complete or self._is_complete_after_join or self._is_unfinished):
+                self._is_unfinished = self._is_reset_reported = True
             self.close()
 
     def shutdown(self, how: int) -> None:
@@ -241,6 +263,8 @@ class Connection(_Socket):
         if not self._open_files:
             self._close_handle()
             return
+        if self._has_open_output_file():
+            self._closing_stack = CallStack()
         # Only a flush shows whether the program has written to its wrapper, and separates that data from a later write.
         may_flush = not (self._is_unfinished or self._has_other_live_writer() or _library.is_forked())
         if may_flush and (wrappers := _find_own_wrappers([self])[self]):

@@ -46,6 +46,7 @@ def _finalize_file(file: Any) -> None:
     # The finalizer of an io object ignores errors too. A failed write has left the connection unfinished.
     with contextlib.suppress(Exception):
         raw = get_innermost_file(file)
+        raw._dealloc_warn(file)
         # Only the collector of cycles clears the weak references to an object before it finalizes that.
         if raw._is_writable and file not in raw.connection._output_files:
             close_after_collection(file)
@@ -58,10 +59,16 @@ class RawFile(io.RawIOBase):
         self.connection, self.is_buffered, self._is_writable, self._is_text = connection, is_buffered, is_writable, is_text
         # This is set from the start of a read or a write until it has succeeded.
         self._has_failed = False
-        self.has_timed_out = self.may_be_wrapped = False
+        self.has_timed_out = self.may_be_wrapped = self._is_dropped = False
         connection._add_file(self, is_writable)
 
     __del__ = _finalize_file
+
+    def _dealloc_warn(self, source: object) -> None:
+        """The finalizer of an io.TextIOWrapper or an io.BufferedWriter calls this before it flushes and closes."""
+        if self._is_writable and not self._is_dropped and not self.closed:
+            self._is_dropped = True
+            self.connection._record_dropped_file()
 
     def readable(self) -> bool:
         return not self._is_writable

@@ -102,6 +102,16 @@ class BindingTest(unittest.TestCase):
         dialed.close()
         self.assertRaises(ConnectionResetError, receive_all, accepted)
 
+    def test_repeated_sendall_does_not_complete_a_partial_one(self) -> None:
+        dialed, accepted = self.open_pair()
+        dialed.settimeout(0.3)
+        self.assertRaises(TimeoutError, dialed.sendall, PAYLOAD)
+        receiving = self.pool.submit(receive_all, accepted)
+        dialed.settimeout(None)
+        dialed.sendall(PAYLOAD)
+        dialed.close()
+        self.assertRaises(ConnectionResetError, receiving.result)
+
     def test_shutdown_after_a_partial_sendall_is_no_eof(self) -> None:
         dialed, accepted = self.open_pair()
         dialed.settimeout(0.3)

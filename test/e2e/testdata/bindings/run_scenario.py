@@ -309,7 +309,7 @@ def collect_after_close(open_file: Callable[[Any], Any], data: bytes | str) -> N
         cycle = [open_file(connection)]
         cycle.append(cycle)
         cycle[0].write(data[:-50])
-    cycle[0].write(data[-50:])
+        cycle[0].write(data[-50:])
     # The collector may finalize a socket's raw file first, and so discard the buffers.
     if IS_SOCKET:
         cycle[0].flush()
@@ -328,6 +328,42 @@ def collect_unflushed_wrapper() -> None:
 
 def collect_unflushed_wrapper_of_raw_file() -> None:
     collect_after_close(lambda connection: io.BufferedWriter(connection.makefile("wb", 0)), DATA)
+
+
+def open_output(is_wrapped: bool = False) -> Any:
+    with connect() as connection:
+        return io.TextIOWrapper(connection.makefile("wb")) if is_wrapped else connection.makefile("w")
+
+
+def write_to_local_file(is_wrapped: bool = False, end: Callable[[], object] = list) -> None:
+    file = open_output(is_wrapped)
+    file.writelines(record.decode() for record in RECORDS)
+    end()
+
+
+def return_with_local_file() -> None:
+    write_to_local_file()
+    os._exit(0)
+
+
+def return_with_local_wrapper() -> None:
+    write_to_local_file(is_wrapped=True)
+    os._exit(0)
+
+
+def delete_local_file() -> None:
+    file = open_output()
+    file.write(DATA.decode())
+    del file
+    os._exit(0)
+
+
+def exit_with_local_file() -> None:
+    write_to_local_file(end=sys.exit)
+
+
+def crash_in_thread_with_local_wrapper() -> None:
+    threading.Thread(target=write_to_local_file, args=(True, lambda: 1 / 0)).start()
 
 
 def close_before_files(client: Any = None) -> None:
