@@ -60,6 +60,9 @@ func (s *fallbackServer) ReleaseListenAddress() {
 	}
 }
 
+// ReleaseFirewall leaves the firewall to a tunnel that has set its own.
+func (s *fallbackServer) ReleaseFirewall() { s.system.firewallCopy.Close() }
+
 // Reconcile serves the redirected queries that the tunnel does not take, and the device unless handle is noDevice.
 func (s *fallbackServer) Reconcile(handle deviceHandle) (err error) {
 	// The servers of the last call suffice for the queries that wait at the device, and a hung systemd-resolved delays the next list.
@@ -156,6 +159,7 @@ func (s *fallbackServer) ReleaseDevice() {
 func (s *fallbackServer) Close() {
 	_ = s.dns.Release()
 	s.ReleaseDevice()
+	s.ReleaseFirewall()
 	s.service.Drain()
 	append(s.sockets, s.listenSockets...).Close()
 	s.service.Close()

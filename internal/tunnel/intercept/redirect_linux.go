@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -52,11 +51,7 @@ type redirectTable struct {
 }
 
 func newRedirectTable(options Options, current stage) *redirectTable {
-	// nft refuses a whole saved ruleset that names an owned table. So no other run has this name,
-	// and nft drops the final space when it loads this run's listing.
-	table := newFirewallTable(fmt.Sprintf("%s/dns-%08x ", options.Interface, rand.Uint32()))
-	table.Flags = nftables.TableFlagOwner
-	return &redirectTable{options: options, stage: current, table: table}
+	return &redirectTable{options: options, stage: current, table: newOwnedTable(options.Interface, "dns")}
 }
 
 // Set replaces the table's content. The rank of expected must not change between calls.

@@ -207,6 +207,7 @@ func (p *resolverProcess) handleState(request *resolverRequest) (isOutdated bool
 	// The tunnel binds that address at the reply, so the address is served throughout its start.
 	if p.server != nil {
 		p.server.ReleaseListenAddress()
+		p.server.ReleaseFirewall()
 	}
 	return hasStartedServing && p.isOutdated(request.Executable)
 }

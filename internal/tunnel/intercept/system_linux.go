@@ -29,6 +29,8 @@ type linuxSystem struct {
 	options   Options
 	linkIndex int
 	firewall  *managedTable
+	// firewallCopy has a table in the process that has last set firewall.
+	firewallCopy firewallCopy
 	// listeningPorts holds the TCP ports that the last SetRoutes has found.
 	listeningPorts []uint16
 	checks         routeChecks
@@ -228,6 +230,7 @@ func (s *linuxSystem) setFilters(prefixes []netip.Prefix, exempt []exemption, ud
 	// The firewall recognizes the tunnel's own connections by their mark.
 	exempt = slices.DeleteFunc(slices.Clone(exempt), func(entry exemption) bool { return entry.sourcePort != 0 })
 	expected := firewall{s.options.getDeviceAddress(), prefixes, exempt, s.listeningPorts, udpServerPorts}
+	s.firewallCopy.Set(s.options.Interface, expected)
 	_, firewallError := s.firewall.Reconcile(expected.String(), expected.build)
 	if firewallError != nil {
 		firewallError = fmt.Errorf("connections from a service's subnet to another machine get no reply: nftables: %w", firewallError)
@@ -255,6 +258,7 @@ func (s *linuxSystem) Close() error {
 	// The takeover must not wait for the routes, which may be many.
 	s.resolver.Close()
 	withdrawDeviceRoutes(s.options, s.linkIndex)
+	s.firewallCopy.Close()
 	s.handle.Close()
 	s.watcher.Close()
 	return err
