@@ -53,8 +53,8 @@ func listBridgeAddresses(master *netlink.LinkAttrs, links []netlink.Link) []net.
 	return slices.CompactFunc(own, slices.Equal)
 }
 
-// passBridgedFrames makes chain accept the frames for other machines. br_netfilter overwrites their packet type.
-func passBridgedFrames(chain *ruleChain, bridges []bridge) {
+// passBridgedFrames makes chain accept the frames for other machines that meet conditions. br_netfilter overwrites their packet type.
+func passBridgedFrames(chain *ruleChain, bridges []bridge, conditions ...statement) {
 	for _, current := range bridges {
 		rule := slices.Concat(loadMeta(expr.MetaKeyIIFNAME).equals(encodeInterfaceName(current.name)...),
 			loadMeta(expr.MetaKeyIIFTYPE).equals(binary.NativeEndian.AppendUint16(nil, unix.ARPHRD_ETHER)...))
@@ -62,6 +62,6 @@ func passBridgedFrames(chain *ruleChain, bridges []bridge) {
 			loadDestination := statement{&expr.Payload{DestRegister: register, Base: expr.PayloadBaseLLHeader, Len: uint32(len(own))}}
 			rule = append(rule, loadDestination.compare(expr.CmpOpNeq, own)...)
 		}
-		chain.addRule(rule, applyVerdict(expr.VerdictAccept))
+		chain.addRule(rule, slices.Concat(conditions...), applyVerdict(expr.VerdictAccept))
 	}
 }

@@ -60,7 +60,7 @@ func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 	t.addPreroutingRules(zoning.prerouting, keepZone, keepZone)
 	// The first pair precedes other programs' translations. The second also sees a query that has a conntrack entry.
 	firstPackets := t.newChains("%s_"+version, nftables.ChainTypeNAT, t.rank.getPriority(refusalStage))
-	untranslated := t.newUntranslatedChains("untranslated_%s_"+version, untranslatedPriority)
+	untranslated, unmark := t.newRefusingChains(version)
 	isToLoopback, group := loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), encodeNative(refusingLoopbackGroup)
 	for _, chains := range []chainPair{firstPackets, untranslated} {
 		chains.output.addRule(isToLoopback, loadMeta(expr.MetaKeyOIFGROUP).compare(expr.CmpOpNeq, group), applyVerdict(expr.VerdictAccept))
@@ -77,7 +77,21 @@ func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 	postrouting.addRule(matchConnectionMark(redirectedMark), isOriginalDirection,
 		loadMeta(expr.MetaKeyOIF).compare(expr.CmpOpNeq, encodeNative(loopbackIndex)),
 		loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...), applyVerdict(expr.VerdictDrop))
-	return nil, slices.Concat(buildMulticastChains(t.multicastNames, version), zoning.list(), firstPackets.list(), untranslated.list(), []*ruleChain{reroute, postrouting})
+	return nil, slices.Concat(buildMulticastChains(t.multicastNames, version), zoning.list(), firstPackets.list(), untranslated.list(), []*ruleChain{unmark, reroute, postrouting})
+}
+
+// newRefusingChains is newUntranslatedChains without reliance on the bridges' hardware addresses, which may be outdated.
+// Only a routed packet meets the rule for refusedMark, so a frame that seems bridged gets that mark too, unless it has another.
+// unmark restores the frames that the bridge has forwarded.
+func (t refusalTable) newRefusingChains(version string) (chains chainPair, unmark *ruleChain) {
+	const beforeFirewallPriority = -400
+	bridges := t.bridges
+	t.bridges = nil
+	chains = t.newUntranslatedChains("untranslated_%s_"+version, untranslatedPriority)
+	passBridgedFrames(chains.prerouting, bridges, loadMeta(expr.MetaKeyMARK).compare(expr.CmpOpNeq, encodeNative(0)))
+	unmark = newBaseChain("unmark_"+version, nftables.ChainTypeFilter, nftables.ChainHookForward, beforeFirewallPriority)
+	unmark.addRule(loadMeta(expr.MetaKeyMARK).hasBits(^uint32(bypassMark), refusedMark), setPacketMark(^uint32(bypassMark), 0))
+	return chains, unmark
 }
 
 func newRefusalRule(family int) *netlink.Rule {
