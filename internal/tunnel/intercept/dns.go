@@ -2,6 +2,7 @@ package intercept
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -153,11 +154,22 @@ func (s *dnsService) serveSockets(hostPort string, findServer findServerFunc) (*
 
 // findRedirectedServer is the findServerFunc of redirected queries.
 func (s *dnsService) findRedirectedServer(network string, client, local netip.AddrPort) (nameServer, bool) {
-	original, isRedirected := findOriginalDestination(network, s.options.selectZone(network, local.Port()), client, local)
-	if !isRedirected {
+	original, isFound := findOriginalFlow(network, s.options.selectZone(network, local.Port()), client, local)
+	if !isFound || original.Destination == removeZone(local) {
 		return nameServer{}, false
 	}
-	return s.selectServer(original, client.Addr(), 0), true
+	return s.selectServer(original.Destination, s.findSender(network, client, local), 0), true
+}
+
+// findSender returns the address that client has before any masquerade on the way to the device.
+func (s *dnsService) findSender(network string, client, local netip.AddrPort) netip.Addr {
+	servers := s.nameServers.Load()
+	isInDevice := local.Addr() == s.options.getDNSAddress() || local.Addr() == s.options.getDNSIPv6Address()
+	if !servers.isForwarding || !isInDevice || servers.linkIndexes[client.Addr()] == 0 {
+		return client.Addr()
+	}
+	original, _ := findOriginalFlow(network, s.options.selectZone(network, local.Port()), client, local)
+	return cmp.Or(original.Source, client).Addr()
 }
 
 // selectServer is nameServers.selectLink, and returns an invalid server for the tunnel's own address.
@@ -175,7 +187,7 @@ func (s *dnsService) answerDatagram(key tunnel.FlowKey, payload []byte, findServ
 	if !isAccepted {
 		return
 	}
-	query := dnsQuery{encoded: payload, network: address.UDP, client: key.Source.Addr(), server: server}
+	query := dnsQuery{encoded: payload, network: address.UDP, client: s.findSender(address.UDP, key.Source, key.Destination), server: server}
 	reply, mustForward := s.parseQuery(&query)
 	if mustForward {
 		reply = s.forwardQuery(pending.Context, query)

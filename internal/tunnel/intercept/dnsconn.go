@@ -50,15 +50,15 @@ func (s *dnsService) answerStreams(listener net.Listener, findServer findServerF
 		}
 		// The client reads EOF only if serve or relayReplies has found an orderly end.
 		relay.SetResetOnClose(conn, true)
-		client := toClientAddress(conn.RemoteAddr())
-		server, isAccepted := findServer(address.TCP, client, toClientAddress(conn.LocalAddr()))
+		client, local := toClientAddress(conn.RemoteAddr()), toClientAddress(conn.LocalAddr())
+		server, isAccepted := findServer(address.TCP, client, local)
 		if !isAccepted {
 			conn.Close()
 			continue
 		}
 		stream := &dnsStream{
 			service: s, task: s.connections.Start(s.ctx, client.Addr()),
-			template: dnsQuery{network: address.TCP, client: client.Addr(), server: server},
+			template: dnsQuery{network: address.TCP, client: s.findSender(address.TCP, client, local), server: server},
 		}
 		go stream.serve(newBufferedConn(conn))
 	}

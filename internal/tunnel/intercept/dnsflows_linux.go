@@ -12,14 +12,13 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
-// findOriginalDestination returns where client has sent what arrives at local, or false if that was not redirected.
-func findOriginalDestination(network string, zone conntrackZone, client, local netip.AddrPort) (netip.AddrPort, bool) {
+// findOriginalFlow returns the addresses before NAT of what arrives at local from client, or false if conntrack has no entry.
+func findOriginalFlow(network string, zone conntrackZone, client, local netip.AddrPort) (tunnel.FlowKey, bool) {
 	protocol := byte(unix.IPPROTO_UDP)
 	if network == address.TCP {
 		protocol = unix.IPPROTO_TCP
 	}
-	original, isFound := flowTuple{zone, protocol, nl.CTA_TUPLE_REPLY, local, client}.findOpposite()
-	return original.Destination, isFound && original.Destination != removeZone(local)
+	return flowTuple{zone, protocol, nl.CTA_TUPLE_REPLY, local, client}.findOpposite()
 }
 
 // flowTuple identifies a conntrack entry by one of its two tuples.

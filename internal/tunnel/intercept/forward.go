@@ -74,6 +74,8 @@ type nameServers struct {
 	others []nameServer
 	// linkIndexes holds the link of each of the machine's addresses.
 	linkIndexes map[netip.Addr]int
+	// isForwarding is set if the machine forwards packets.
+	isForwarding bool
 	// validator is nil unless systemd-resolved validates names.
 	validator *validator
 	// prepareSocket, if set, precedes the connect to a server.

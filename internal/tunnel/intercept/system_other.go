@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
 var errUnsupported = fmt.Errorf("tunnel needs Linux, and this is %s: use proxy, a Linux gateway, or a parent with --tun-socket", runtime.GOOS)
@@ -24,8 +26,8 @@ func RunResolver(context.Context, ResolverOptions, func()) error { return errUns
 // Remove fails, because only Linux has a tunnel.
 func Remove(string) error { return errUnsupported }
 
-func findOriginalDestination(string, conntrackZone, netip.AddrPort, netip.AddrPort) (netip.AddrPort, bool) {
-	return netip.AddrPort{}, false
+func findOriginalFlow(string, conntrackZone, netip.AddrPort, netip.AddrPort) (tunnel.FlowKey, bool) {
+	return tunnel.FlowKey{}, false
 }
 
 func (*dnsService) serveQueryLog(*dnsSocket, uint16) io.Closer { return nil }

@@ -46,7 +46,7 @@ func (r *systemDNS) ListNameServers() nameServers {
 	listed := r.listFileServers()
 	servers := nameServers{
 		forwarders: []scope{listed}, tunnels: upstreams.tunnels, others: upstreams.all,
-		linkIndexes: listLinkIndexes(), prepareSocket: r.prepareSocket,
+		linkIndexes: listLinkIndexes(), isForwarding: len(listForwardedFamilies()) > 0, prepareSocket: r.prepareSocket,
 	}
 	if hasPolicyRouting() {
 		servers.keepClientRoute = r.keepClientRoute

@@ -28,10 +28,10 @@ func (o Options) getDeviceZone() conntrackZone {
 	return 1 + conntrackZone(crc32.ChecksumIEEE(o.getDNSAddress().AsSlice())%uint32(probeZone-1))
 }
 
-// selectZone returns the zone of the redirected queries that arrive at port.
+// selectZone returns the zone of the queries that arrive at port.
 func (o Options) selectZone(network string, port uint16) conntrackZone {
 	switch {
-	case network == address.TCP:
+	case network == address.TCP, port == dnsPort:
 		return defaultZone
 	case port == forwardedQueryPort:
 		return o.getDeviceZone()
