@@ -76,6 +76,7 @@ func (r *responder) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 	if query.Opcode != dns.OpcodeQuery || len(query.Question) != 1 {
 		return nil
 	}
+	r.unanswered.recordQuery()
 	question := query.Question[0]
 	name := foldName(question.Name)
 	isInZone := isInDomain(trimToZone(name), address.Zone)

@@ -80,6 +80,7 @@ func (g socketGroup) Close() {
 
 // ServeDevice serves DNS inside the device until stack and the result are closed. It must precede stack.ReadPackets.
 func (s *dnsService) ServeDevice(stack *packetStack) (sockets socketGroup, err error) {
+	s.unanswered.recordTakeover()
 	own, ownIPv6 := s.options.getDNSAddress(), s.options.getDNSIPv6Address()
 	finders := map[netip.AddrPort]findServerFunc{netip.AddrPortFrom(own, dnsPort): findNoServer}
 	if s.options.redirectsQueries() {
@@ -112,6 +113,7 @@ func (s *dnsService) ServeListenAddress() (socketGroup, error) {
 	if !s.options.DNSListen.IsValid() {
 		return nil, nil
 	}
+	s.unanswered.recordTakeover()
 	socket, listener, err := s.serveSockets(s.options.DNSListen.String(), findNoServer)
 	if err != nil {
 		return nil, fmt.Errorf("serve DNS: %w", err)

@@ -38,6 +38,7 @@ func newFallbackServer(options Options, owner rank, watcher *watcher) *fallbackS
 	s.dns = newSystemDNS(options, owner, resolverStage, watcher)
 	s.service = newDNSService(&responder{options: options, source: &s.coverage, isStopped: true})
 	s.coverage.searchList = &s.service.searchList
+	s.service.unanswered.isStandby.Store(true)
 	return s
 }
 
@@ -118,8 +119,10 @@ func (s *fallbackServer) takeDevice(handle deviceHandle) error {
 		return errors.Join(err, device.Close())
 	}
 	sockets, err := s.service.ServeDevice(stack)
+	s.service.unanswered.isStandby.Store(false)
 	var tasks sync.WaitGroup
 	s.releaseDevice = func() {
+		s.service.unanswered.isStandby.Store(true)
 		s.service.Drain()
 		cancel()
 		sockets.Close()

@@ -177,6 +177,8 @@ type resolverSettings struct {
 	coverage dnsCoverage
 	ports    redirectPorts
 	routing  savedRouting
+	// onTakeover precedes the queries after each start of the tunnel's lease.
+	onTakeover func()
 }
 
 // errIncompleteResolver is wrapped by an error of SetResolver after which a running tunnel still gets the queries.

@@ -54,8 +54,8 @@ func newRedirectTable(options Options, current stage) *redirectTable {
 	return &redirectTable{options: options, stage: current, table: newOwnedTable(options.Interface, "dns")}
 }
 
-// Set replaces the table's content. The rank of expected must not change between calls.
-func (r *redirectTable) Set(expected redirect) (isChanged bool, err error) {
+// Set replaces the table's content. The rank of expected and onTakeover must not change between calls.
+func (r *redirectTable) Set(expected redirect, onTakeover func()) (isChanged bool, err error) {
 	if reflect.DeepEqual(&expected, r.current) {
 		return false, nil
 	}
@@ -63,7 +63,7 @@ func (r *redirectTable) Set(expected redirect) (isChanged bool, err error) {
 		if r.conn, err = nftables.New(nftables.AsLasting()); err != nil {
 			return false, fmt.Errorf("redirect DNS queries with nftables: %w", err)
 		}
-		r.stopRenewal = r.startRenewal(expected.rank)
+		r.stopRenewal = r.startRenewal(expected.rank, onTakeover)
 	}
 	// Some kernels refuse payload writes in a user namespace, and some lack the log statement, or a reject before routing.
 	original, resets := buildOriginalDestinationChains(expected), buildResetChains(expected.queryMatcher)
@@ -92,11 +92,20 @@ func (r *redirectTable) replaceContent(expected redirect, optionalChains [][]*ru
 }
 
 // startRenewal returns a function after which no renewal is sent.
-func (r *redirectTable) startRenewal(owner rank) (stop func()) {
+func (r *redirectTable) startRenewal(owner rank, onTakeover func()) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
 	if r.stage == tunnelStage {
-		task.Go(func() { repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx, owner) }) })
+		var renewalTime time.Time
+		task.Go(func() {
+			repeatTask(ctx, nil, leaseRenewalInterval, func() {
+				if time.Since(renewalTime) > minLeaseGap {
+					onTakeover()
+				}
+				renewalTime = time.Now()
+				r.renewLease(ctx, owner)
+			})
+		})
 	}
 	return func() {
 		cancel()

@@ -123,3 +123,29 @@ func TestSearchOfOtherMachineEndsAfterAnswerWithoutAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestSearchOfOtherMachineEndsAfterTakeover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tunnel := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
+		tunnel.SetView(View{Services: []Service{{Name: "app", Addresses: []string{"wms.corp.example"}}}, IsSigned: true})
+		requireForwarding := func(state, name string, expected bool) {
+			t.Helper()
+			if reply := tunnel.answerLocally(netip.MustParseAddr("192.168.50.2"), new(dns.Msg).SetQuestion(name, dns.TypeA)); (reply == nil) != expected {
+				t.Errorf("%s: name=%s has reply = %v, expected is_forwarded=%t", state, name, reply, expected)
+			}
+		}
+		const searched = "wms.corp.example.lan.example."
+		tunnel.unanswered.recordTakeover()
+		requireForwarding("after a takeover", searched, false)
+		requireForwarding("after a takeover", "www.corp.example.lan.example.", true)
+		time.Sleep(searchDuration)
+		requireForwarding("after searchDuration", searched, true)
+		tunnel.unanswered.isStandby.Store(true)
+		time.Sleep(minLeaseGap + time.Second)
+		for range searchDuration / time.Second {
+			requireForwarding("at a standby after a gap", searched, false)
+			time.Sleep(time.Second)
+		}
+		requireForwarding("at a standby without a gap", searched, true)
+	})
+}

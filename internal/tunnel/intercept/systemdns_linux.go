@@ -143,7 +143,7 @@ func (r *systemDNS) SetRedirects(settings resolverSettings, readsDevice bool) er
 		return nil
 	}
 	r.resolved.PlanDomains(settings.coverage, r.ReadSearchList())
-	isChanged, err := r.redirects.Set(redirect{r.describeQueries(), settings.ports, readsDevice})
+	isChanged, err := r.redirects.Set(redirect{r.describeQueries(), settings.ports, readsDevice}, settings.onTakeover)
 	if isChanged {
 		r.flushedCoverage = nil
 	}

@@ -68,7 +68,7 @@ func (t *Tunnel) startResolver(stack *packetStack, ports redirectPorts) error {
 	defer t.mutex.Unlock()
 	t.stack, t.redirectPorts = stack, &ports
 	// Only the first failure is fatal, because it shows a missing privilege.
-	if err := t.system.SetResolver(resolverSettings{t.describeCoverage(), ports, t.routing}); err != nil && !errors.Is(err, errIncompleteResolver) {
+	if err := t.system.SetResolver(t.describeResolver()); err != nil && !errors.Is(err, errIncompleteResolver) {
 		return fmt.Errorf("change the resolver settings (--dns-listen leaves them alone): %w", err)
 	}
 	return nil
@@ -77,8 +77,13 @@ func (t *Tunnel) startResolver(stack *packetStack, ports redirectPorts) error {
 // reconcileResolver requires t.mutex.
 func (t *Tunnel) reconcileResolver() {
 	if t.system != nil && t.redirectPorts != nil {
-		t.resolverWarnings = t.logNewProblems(t.resolverWarnings, t.system.SetResolver(resolverSettings{t.describeCoverage(), *t.redirectPorts, t.routing}))
+		t.resolverWarnings = t.logNewProblems(t.resolverWarnings, t.system.SetResolver(t.describeResolver()))
 	}
+}
+
+// describeResolver requires t.mutex and t.redirectPorts.
+func (t *Tunnel) describeResolver() resolverSettings {
+	return resolverSettings{t.describeCoverage(), *t.redirectPorts, t.routing, t.unanswered.recordTakeover}
 }
 
 // describeCoverage requires t.mutex.
