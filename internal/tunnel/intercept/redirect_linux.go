@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -32,6 +33,8 @@ type redirect struct {
 	ports redirectPorts
 	// readsDevice sends other machines' queries to the device, which the machine's firewall treats as forwarding.
 	readsDevice bool
+	// deviceFamilies holds the IP versions in which the device forwards. In the others, only probes show what the machine would forward.
+	deviceFamilies []ipVersion
 }
 
 // redirectTable brings a process the queries that are addressed to any name server.
@@ -160,6 +163,7 @@ func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ru
 	var deviceServers map[ipVersion]netip.Addr
 	if expected.readsDevice {
 		deviceServers = map[ipVersion]netip.Addr{ipVersion4: r.options.getDNSAddress(), ipVersion6: r.options.getDNSIPv6Address()}
+		maps.DeleteFunc(deviceServers, func(family ipVersion, _ netip.Addr) bool { return !slices.Contains(expected.deviceFamilies, family) })
 	}
 	paths := map[ipVersion]*forwardedQueryPaths{}
 	for _, family := range expected.forwardedFamilies {
@@ -202,7 +206,9 @@ func (r *redirectTable) addQueryRules(chains chainPair, expected redirect, proto
 	takeForwarded := actionFunc(func(family ipVersion, _ byte) statement { return jumpTo(paths[family].choices[protocol]) }).restrictTo(protocol)
 	probeForwarded := actionFunc(func(family ipVersion, _ byte) statement { return jumpTo(paths[family].gates[protocol]) }).restrictTo(protocol)
 	// A container has a copy of resolv.conf, which may name an address of this machine.
-	servers := slices.Clone(expected.servers)
+	servers := slices.DeleteFunc(slices.Clone(expected.servers), func(server netip.AddrPort) bool {
+		return !slices.Contains(expected.deviceFamilies, getIPVersion(server.Addr()))
+	})
 	if !expected.readsDevice {
 		addServerRules(chains.output, r.getOwnServer(), takeLocal)
 		servers = append(servers, r.getOwnServer())

@@ -128,10 +128,28 @@ func (r *systemDNS) describeQueries() queryMatcher {
 	return matcher
 }
 
-func listForwardedFamilies() (families []ipVersion) {
-	for index, path := range []string{"/proc/sys/net/ipv4/ip_forward", "/proc/sys/net/ipv6/conf/all/forwarding"} {
-		if setting, err := os.ReadFile(path); err == nil && strings.TrimSpace(string(setting)) != "0" {
-			families = append(families, ipVersions[index])
+// listForwardedFamilies returns the IP versions in which any link forwards packets.
+func listForwardedFamilies() []ipVersion {
+	return listEnabledFamilies([]string{"ipv4/conf/*/forwarding"}, []string{"ipv6/conf/all/forwarding", "ipv6/conf/*/force_forwarding"})
+}
+
+// listDeviceFamilies returns the IP versions in which all links forward packets, and so the device does.
+func listDeviceFamilies() []ipVersion {
+	return listEnabledFamilies([]string{"ipv4/ip_forward"}, []string{"ipv6/conf/all/forwarding"})
+}
+
+// listEnabledFamilies takes patterns of files in /proc/sys/net for each of ipVersions, and returns the versions with a setting other than 0.
+func listEnabledFamilies(patterns ...[]string) (families []ipVersion) {
+	isEnabled := func(path string) bool {
+		setting, err := os.ReadFile(path)
+		return err == nil && strings.TrimSpace(string(setting)) != "0"
+	}
+	for index, family := range ipVersions {
+		if slices.ContainsFunc(patterns[index], func(pattern string) bool {
+			paths, _ := filepath.Glob("/proc/sys/net/" + pattern)
+			return slices.ContainsFunc(paths, isEnabled)
+		}) {
+			families = append(families, family)
 		}
 	}
 	return families
@@ -143,7 +161,7 @@ func (r *systemDNS) SetRedirects(settings resolverSettings, readsDevice bool) er
 		return nil
 	}
 	r.resolved.PlanDomains(settings.coverage, r.ReadSearchList())
-	isChanged, err := r.redirects.Set(redirect{r.describeQueries(), settings.ports, readsDevice}, settings.onTakeover)
+	isChanged, err := r.redirects.Set(redirect{r.describeQueries(), settings.ports, readsDevice, listDeviceFamilies()}, settings.onTakeover)
 	if isChanged {
 		r.flushedCoverage = nil
 	}
