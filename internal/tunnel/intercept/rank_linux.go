@@ -2,6 +2,7 @@ package intercept
 
 import (
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"github.com/google/nftables"
@@ -13,6 +14,8 @@ const (
 	rankCount = 16
 	// rankShift is the position of a rank in a packet's mark.
 	rankShift = 27
+	// v0.4.1 adds its rank to these for the chains that filter names, and that redirect queries.
+	nameFilterPriority, nameFilterRedirectPriority = -89, -126
 )
 
 // rank orders the tunnels of a machine. A redirected query passes through them in that order, so each can answer for its names.
@@ -22,10 +25,14 @@ type rank uint32
 // Its first choice depends on interfaceName, for tunnels that start together.
 func chooseRank(interfaceName string) rank {
 	isTaken := map[nftables.ChainPriority]bool{}
-	chains, _ := new(nftables.Conn).ListChainsOfTableFamily(nftables.TableFamilyINet)
-	for _, chain := range chains {
-		if name := chain.Table.Name; chain.Priority != nil && strings.HasPrefix(name, tablePrefix) && name != newRefusalTable(interfaceName).Name {
-			isTaken[*chain.Priority] = true
+	for _, chain := range listOtherBaseChains(interfaceName) {
+		isTaken[*chain.Priority] = true
+		if strings.HasSuffix(chain.Table.Name, "/names") && *chain.Hooknum == *nftables.ChainHookOutput {
+			// A tunnel of v0.4.1 must get no query in another tunnel's zone, and passes those with its own rank.
+			isTaken[rank(*chain.Priority-nameFilterPriority).getPriority(refusalStage)] = true
+			for priority := nftables.ChainPriority(nameFilterRedirectPriority); priority < untranslatedPriority; priority++ {
+				isTaken[priority] = true
+			}
 		}
 	}
 	chosen := rank(crc32.ChecksumIEEE([]byte(interfaceName))-crc32.ChecksumIEEE([]byte(DefaultInterface))) % rankCount
@@ -33,6 +40,42 @@ func chooseRank(interfaceName string) rank {
 		chosen = (chosen + 1) % rankCount
 	}
 	return chosen
+}
+
+// listOtherBaseChains omits the tables of interfaceName that outlive their process.
+func listOtherBaseChains(interfaceName string) []*nftables.Chain {
+	own := []string{newRefusalTable(interfaceName).Name, newNameFilterTable(interfaceName).Name}
+	chains, _ := new(nftables.Conn).ListChainsOfTableFamily(nftables.TableFamilyINet)
+	return slices.DeleteFunc(chains, func(chain *nftables.Chain) bool {
+		return chain.Priority == nil || !strings.HasPrefix(chain.Table.Name, tablePrefix) || slices.Contains(own, chain.Table.Name)
+	})
+}
+
+// findFirstSender returns the highest rank below r whose tunnel chooses no conntrackZone, as in v0.5.0, or nil.
+// That tunnel's NAT takes every query that has not passed it, and loses any that is in a zone.
+func (r rank) findFirstSender(interfaceName string) (sender *rank) {
+	hasPriority := map[nftables.ChainPriority]bool{}
+	for _, chain := range listOtherBaseChains(interfaceName) {
+		if strings.HasSuffix(chain.Table.Name, "/dns") {
+			hasPriority[*chain.Priority] = true
+		}
+	}
+	for lower := range r {
+		if hasPriority[lower.getPriority(refusalStage)] && !hasPriority[lower.getZonePriority(refusalStage)] {
+			sender = &lower
+		}
+	}
+	return sender
+}
+
+// passEarlierQueries makes chains accept the queries that the tunnel with rank r has yet to inspect.
+func (r rank) passEarlierQueries(chains chainPair) {
+	accept := applyVerdict(expr.VerdictAccept)
+	chains.prerouting.addRule(accept)
+	chains.output.addRule(loadMeta(expr.MetaKeyMARK).hasBits(forwardedQueryMark, 0), accept)
+	for lower := range r {
+		chains.output.addRule(lower.matchMark(), accept)
+	}
 }
 
 // stage orders the tables of one rank. The first that takes a query ends its way through all of them.

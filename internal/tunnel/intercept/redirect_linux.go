@@ -35,6 +35,8 @@ type redirect struct {
 	readsDevice bool
 	// deviceFamilies holds the IP versions in which the device forwards. In the others, only probes show what the machine would forward.
 	deviceFamilies []ipVersion
+	// firstSender is the result of rank.findFirstSender, or nil.
+	firstSender *rank
 }
 
 // redirectTable brings a process the queries that are addressed to any name server.
@@ -212,6 +214,9 @@ func (r *redirectTable) addQueryRules(chains chainPair, expected redirect, proto
 	if !expected.readsDevice {
 		addServerRules(chains.output, r.getOwnServer(), takeLocal)
 		servers = append(servers, r.getOwnServer())
+	}
+	if expected.firstSender != nil && protocol == unix.IPPROTO_UDP {
+		expected.firstSender.passEarlierQueries(chains)
 	}
 	expected.addOutputRules(chains.output, takeLocal)
 	for _, server := range servers {

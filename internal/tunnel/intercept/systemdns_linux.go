@@ -161,7 +161,8 @@ func (r *systemDNS) SetRedirects(settings resolverSettings, readsDevice bool) er
 		return nil
 	}
 	r.resolved.PlanDomains(settings.coverage, r.ReadSearchList())
-	isChanged, err := r.redirects.Set(redirect{r.describeQueries(), settings.ports, readsDevice, listDeviceFamilies()}, settings.onTakeover)
+	expected := redirect{r.describeQueries(), settings.ports, readsDevice, listDeviceFamilies(), r.rank.findFirstSender(r.options.Interface)}
+	isChanged, err := r.redirects.Set(expected, settings.onTakeover)
 	if isChanged {
 		r.flushedCoverage = nil
 	}
