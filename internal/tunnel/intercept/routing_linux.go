@@ -157,6 +157,9 @@ func removeRoutes(interfaceName string) error {
 				return fmt.Errorf("delete the routing rule with priority=%d: %w", rule.Priority, err)
 			}
 		}
+		if err := reconcileRuleCopies(family); err != nil {
+			return fmt.Errorf("delete the copies of the routing rules: %w", err)
+		}
 	}
 	return nil
 }

@@ -29,6 +29,9 @@ const (
 	skipTargetPriority
 )
 
+// maxRuleRounds bounds the repetitions of reconcileFamily.
+const maxRuleRounds = 4
+
 // encapsulatingProtocols carry other packets, and have no ports.
 var encapsulatingProtocols = []int{unix.IPPROTO_IPIP, unix.IPPROTO_IPV6, unix.IPPROTO_GRE, unix.IPPROTO_ESP, unix.IPPROTO_AH, unix.IPPROTO_RAW}
 
@@ -42,6 +45,8 @@ type routingRule struct {
 	mark, mask                    uint32
 	sourcePorts, destinationPorts netlink.RulePortRange
 	isLocal                       bool
+	// offset is subtracted from the priorities of a copy. It is 0 for any other rule.
+	offset int
 }
 
 func getOwnerMark(interfaceName string) uint32 {
@@ -55,7 +60,10 @@ func (r routingRule) isShared() bool { return r.mask != 0 || r.mark == 0 }
 
 func (r routingRule) encode(family int) *netlink.Rule {
 	rule := netlink.NewRule()
-	rule.Family, rule.Priority, rule.IPProto = family, r.priority, r.protocol
+	rule.Family, rule.Priority, rule.IPProto = family, r.priority-r.offset, r.protocol
+	if r.offset != 0 {
+		rule.Protocol = uint8(firstCopyProtocol + r.priority - refusalPriority)
+	}
 	if r.source.IsValid() {
 		rule.Src = toIPNet(r.source)
 	}
@@ -75,36 +83,43 @@ func (r routingRule) encode(family int) *netlink.Rule {
 		rule.IifName = "lo"
 	}
 	switch r.priority {
+	case refusalPriority:
+		// This copy does nothing once the rule itself is deleted.
+		rule.Goto = refusalPriority
 	case skipTargetPriority:
 		rule.Type = nl.FR_ACT_NOP
 	case replyPriority, exemptionPriority, portlessPriority:
-		rule.Goto = skipTargetPriority
+		rule.Goto = skipTargetPriority - r.offset
 	default:
 		rule.Table = routingTable
 	}
 	return rule
 }
 
-// listRules returns the rules of all tunnels that lead to routingTable or skip it.
+// listRules returns the rules of all tunnels that lead to routingTable or skip it, without their copies.
 func listRules(family int) (rules []routingRule, err error) {
 	listed, err := netlink.RuleList(family)
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, fmt.Errorf("list the routing rules: %w", err)
 	}
 	for _, rule := range listed {
-		isSkipTarget := rule.Priority == skipTargetPriority && rule.Table == 0
-		if rule.Table != routingTable && rule.Goto != skipTargetPriority && !isSkipTarget {
-			continue
+		if decoded, isDecoded := decodeRule(rule); isDecoded && decoded.offset == 0 {
+			rules = append(rules, decoded)
 		}
-		decoded := routingRule{
-			priority: rule.Priority, protocol: rule.IPProto, isLocal: rule.IifName == "lo", mark: rule.Mark, mask: dereference(rule.Mask),
-			sourcePorts: dereference(rule.Sport), destinationPorts: dereference(rule.Dport),
-		}
-		decoded.source, _ = netip.ParsePrefix(rule.Src.String())
-		decoded.destination, _ = netip.ParsePrefix(rule.Dst.String())
-		rules = append(rules, decoded)
 	}
 	return rules, nil
+}
+
+// decodeRule inverts encode, and returns false for another program's rule.
+func decodeRule(rule netlink.Rule) (routingRule, bool) {
+	offset, isSkipTarget := getCopyOffset(rule), rule.Priority == skipTargetPriority && rule.Table == 0
+	decoded := routingRule{
+		priority: rule.Priority + offset, protocol: rule.IPProto, isLocal: rule.IifName == "lo", mark: rule.Mark, mask: dereference(rule.Mask),
+		sourcePorts: dereference(rule.Sport), destinationPorts: dereference(rule.Dport), offset: offset,
+	}
+	decoded.source, _ = netip.ParsePrefix(rule.Src.String())
+	decoded.destination, _ = netip.ParsePrefix(rule.Dst.String())
+	return decoded, rule.Table == routingTable || rule.Goto == skipTargetPriority || isSkipTarget || offset != 0
 }
 
 func dereference[T any](pointer *T) T { return *cmp.Or(pointer, new(T)) }
@@ -173,7 +188,7 @@ func reconcileRules(interfaceName string, deviceAddresses []netip.Addr, exempt [
 		expected[family] = append(listSharedRules(family), listOwnRules(owner, deviceAddress, exempt, serverPorts)...)
 	}
 	for family, rules := range expected {
-		err = cmp.Or(err, reconcileFamily(family, owner, rules))
+		err = cmp.Or(err, reconcileFamily(family, owner, rules), reconcileRuleCopies(family))
 	}
 	if err != nil {
 		return fmt.Errorf("set the routing rules of table=%d: %w", routingTable, err)
@@ -184,8 +199,7 @@ func reconcileRules(interfaceName string, deviceAddresses []netip.Addr, exempt [
 // reconcileFamily adds before it deletes. The kernel deletes the first rule that has the given attributes,
 // which may be a narrower one, so it repeats that until nothing is deleted.
 func reconcileFamily(family int, owner uint32, expected []routingRule) error {
-	const maxRounds = 4
-	for range maxRounds {
+	for range maxRuleRounds {
 		actual, err := listRules(family)
 		if err != nil && len(expected) == 0 {
 			// The kernel may lack this family.
@@ -211,7 +225,9 @@ func reconcileFamily(family int, owner uint32, expected []routingRule) error {
 }
 
 func (s *linuxSystem) ExemptConnection(own exemption) {
-	_ = netlink.RuleAdd(newExemptionRule(getOwnerMark(s.options.Interface), own).encode(nl.GetIPFamily(own.subnet.Addr().AsSlice())))
+	family := nl.GetIPFamily(own.subnet.Addr().AsSlice())
+	_ = netlink.RuleAdd(newExemptionRule(getOwnerMark(s.options.Interface), own).encode(family))
+	_ = reconcileRuleCopies(family)
 }
 
 func hasOwnRules(interfaceName string) bool {
