@@ -15,6 +15,9 @@ import (
 // policyPriority is that of the rules which let such a socket find its gateway in those programs' tables. It follows the main table.
 const policyPriority = 32769
 
+// reversePathPriority is that of the rules of admitReplies. It precedes the main table.
+const reversePathPriority = 32765
+
 // listPolicyTables returns the tables to which other programs' rules lead, and those of the rules with policyPriority.
 func listPolicyTables(family int) (foreign, mirrored []int) {
 	rules, _ := netlink.RuleList(family)
@@ -22,6 +25,7 @@ func listPolicyTables(family int) (foreign, mirrored []int) {
 		switch {
 		case rule.Priority == policyPriority && rule.Mark == forwardedQueryMark:
 			mirrored = append(mirrored, rule.Table)
+		case isReversePathRule(rule):
 		case !slices.Contains([]int{unix.RT_TABLE_UNSPEC, unix.RT_TABLE_LOCAL, unix.RT_TABLE_MAIN, unix.RT_TABLE_DEFAULT, routingTable, lanTable}, rule.Table):
 			foreign = appendMissing(foreign, rule.Table)
 		}
@@ -40,6 +44,12 @@ func hasPolicyRouting() bool {
 func reconcilePolicyRules(isNeeded bool) (err error) {
 	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
 		foreign, mirrored := listPolicyTables(family)
+		rules, _ := netlink.RuleList(family)
+		for _, rule := range rules {
+			if isReversePathRule(rule) && (!isNeeded || !slices.Contains(foreign, rule.Table)) {
+				err = cmp.Or(err, ignoreErrno(netlink.RuleDel(&rule), unix.ENOENT))
+			}
+		}
 		for _, table := range appendMissing(slices.Clone(foreign), mirrored...) {
 			rule := netlink.NewRule()
 			rule.Family, rule.Priority, rule.Table, rule.Mark, rule.Mask = family, policyPriority, table, forwardedQueryMark, new(uint32(forwardedQueryMark))
@@ -75,6 +85,36 @@ func (r *systemDNS) keepClientRoute(server nameServer, client queryOrigin) nameS
 	}
 	if client.outputLink != findOutputLink(server.Addr(), netlink.RouteGetOptions{Mark: r.rank.getMark()}) {
 		server.linkIndex = client.outputLink
+		r.admitReplies(server)
 	}
 	return server
+}
+
+func isReversePathRule(rule netlink.Rule) bool {
+	return rule.Priority == reversePathPriority && rule.Mark == 0 && dereference(rule.Mask) == forwardedQueryMark
+}
+
+// admitReplies lets server's replies pass a strict reverse path filter on its link. The filter knows nothing of the socket that is
+// bound to that link, so a rule leads from the link's address to the route that the socket takes. The tunnel's own queries skip the rule.
+func (r *systemDNS) admitReplies(server nameServer) {
+	if !server.Addr().Is4() || !hasStrictReversePathFilter(server.linkIndex) {
+		return
+	}
+	options := netlink.RouteGetOptions{OifIndex: server.linkIndex, Mark: r.rank.getMark()}
+	resolved, _ := netlink.RouteGetWithOptions(server.Addr().AsSlice(), &options)
+	options.FIBMatch = true
+	matched, _ := netlink.RouteGetWithOptions(server.Addr().AsSlice(), &options)
+	if len(resolved) == 0 || len(matched) == 0 || resolved[0].Src == nil || matched[0].Table == unix.RT_TABLE_MAIN {
+		return
+	}
+	rule := netlink.NewRule()
+	rule.Family, rule.Priority, rule.Table, rule.Mask, rule.IifName = netlink.FAMILY_V4, reversePathPriority, matched[0].Table, new(uint32(forwardedQueryMark)), "lo"
+	rule.Src, rule.Dst, rule.Dport = netlink.NewIPNet(resolved[0].Src), matched[0].Dst, netlink.NewRulePortRange(server.Port(), server.Port())
+	// It exists from the second query on.
+	_ = netlink.RuleAdd(rule)
+}
+
+func hasStrictReversePathFilter(linkIndex int) bool {
+	link, err := netlink.LinkByIndex(linkIndex)
+	return err == nil && max(readNetworkSetting("ipv4/conf/all/rp_filter"), readNetworkSetting("ipv4/conf/"+link.Attrs().Name+"/rp_filter")) == 1
 }

@@ -3,6 +3,7 @@ package intercept
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -138,16 +139,21 @@ func listDeviceFamilies() []ipVersion {
 	return listEnabledFamilies([]string{"ipv4/ip_forward"}, []string{"ipv6/conf/all/forwarding"})
 }
 
-// listEnabledFamilies takes patterns of files in /proc/sys/net for each of ipVersions, and returns the versions with a setting other than 0.
+var networkSettings = os.DirFS("/proc/sys/net")
+
+// readNetworkSetting returns the number in a file of networkSettings, or 0.
+func readNetworkSetting(path string) int {
+	content, _ := fs.ReadFile(networkSettings, path)
+	value, _ := strconv.Atoi(strings.TrimSpace(string(content)))
+	return value
+}
+
+// listEnabledFamilies takes patterns of files in networkSettings for each of ipVersions, and returns the versions with a setting other than 0.
 func listEnabledFamilies(patterns ...[]string) (families []ipVersion) {
-	isEnabled := func(path string) bool {
-		setting, err := os.ReadFile(path)
-		return err == nil && strings.TrimSpace(string(setting)) != "0"
-	}
 	for index, family := range ipVersions {
 		if slices.ContainsFunc(patterns[index], func(pattern string) bool {
-			paths, _ := filepath.Glob("/proc/sys/net/" + pattern)
-			return slices.ContainsFunc(paths, isEnabled)
+			paths, _ := fs.Glob(networkSettings, pattern)
+			return slices.ContainsFunc(paths, func(path string) bool { return readNetworkSetting(path) != 0 })
 		}) {
 			families = append(families, family)
 		}
