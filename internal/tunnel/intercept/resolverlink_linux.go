@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"os"
 	"os/exec"
 	"reflect"
@@ -14,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
@@ -51,7 +51,7 @@ func attachResolver(options Options) (*resolverLink, deviceHandle, error) {
 	link := &resolverLink{options: options, requests: make(chan struct{}, 1), acknowledgments: make(chan struct{}, 1)}
 	link.executable, _ = os.Executable()
 	link.stop = link.disconnect
-	conn, err := dialResolver(options.Interface)
+	conn, err := dialResolver(options.Interface, "")
 	if err != nil {
 		return link, noDevice, nil //nolint:nilerr // No process listens.
 	}
@@ -74,13 +74,13 @@ func (l *resolverLink) attach(conn resolverConn) (deviceHandle, error) {
 
 // connect starts a resolver process if none listens, and waits for it.
 func (l *resolverLink) connect(ctx context.Context) (deviceHandle, error) {
-	conn, err := dialResolver(l.options.Interface)
+	conn, err := dialResolver(l.options.Interface, "")
 	if err != nil && len(l.options.ResolverCommand) > 0 {
 		if err := startSupervised(l.options.ResolverCommand); err != nil {
 			return noDevice, err
 		}
 	}
-	for deadline := time.Now().Add(messageTimeout); err != nil; conn, err = dialResolver(l.options.Interface) {
+	for deadline := time.Now().Add(messageTimeout); err != nil; conn, err = dialResolver(l.options.Interface, "") {
 		if time.Sleep(resolverPollInterval); ctx.Err() != nil || time.Now().After(deadline) {
 			return noDevice, err
 		}
@@ -239,29 +239,37 @@ func (l *resolverLink) Flush() {
 // Close makes the resolver process take over.
 func (l *resolverLink) Close() { l.stop() }
 
-// excludeResolver is stopResolver, and holds the process's address until release. Otherwise a process that is being
+// excludeResolver is stopResolver, and takes the process's role until release. Otherwise a process that is being
 // restarted would restore what Remove deletes.
 func excludeResolver(interfaceName string) (release func(), err error) {
 	for deadline := time.Now().Add(flushTimeout); ; time.Sleep(resolverPollInterval) {
-		if listener, err := net.ListenUnix("unix", getResolverAddress(interfaceName)); err == nil {
+		if err := stopResolver(interfaceName); err != nil {
+			return func() {}, err
+		}
+		if listener, err := listenAsResolver(interfaceName); err == nil {
 			return func() { listener.Close() }, nil
 		}
-		// After the deadline, the address belongs to another program.
-		if err := stopResolver(interfaceName); err != nil || time.Now().After(deadline) {
-			return func() {}, err
+		if time.Now().After(deadline) {
+			return func() {}, nil
 		}
 	}
 }
 
 // stopResolver ends the resolver process of an interface, if there is one. It fails while a tunnel is attached.
+// That process may have another user than this one, so every address gets the request. Such a user's refusal does not count.
 func stopResolver(interfaceName string) error {
-	conn, err := dialResolver(interfaceName)
-	if err != nil {
-		return nil //nolint:nilerr // No process listens.
+	var requests errgroup.Group
+	for _, name := range listResolverAddresses(interfaceName) {
+		if conn, err := dialResolverAddress(name); err == nil {
+			requests.Go(func() error {
+				defer conn.Close()
+				_, peerError := conn.authenticatePeer()
+				if _, err := callResolver(conn, removeRequest); errors.Is(err, errRefusedByResolver) && peerError == nil {
+					return err
+				}
+				return nil
+			})
+		}
 	}
-	defer conn.Close()
-	if _, err = callResolver(conn, removeRequest); errors.Is(err, errRefusedByResolver) {
-		return err
-	}
-	return nil
+	return requests.Wait()
 }

@@ -43,18 +43,8 @@ type resolverMessage struct {
 	Error string `json:"error,omitempty"`
 }
 
-// getResolverAddress returns an abstract address, which belongs to the network namespace as the interface does.
-func getResolverAddress(interfaceName string) *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: "@" + tablePrefix + "resolver/" + interfaceName}
-}
-
 // resolverConn is either end of a connection to the resolver process.
 type resolverConn struct{ *net.UnixConn }
-
-func dialResolver(interfaceName string) (resolverConn, error) {
-	conn, err := net.DialUnix("unix", nil, getResolverAddress(interfaceName))
-	return resolverConn{conn}, err
-}
 
 // authenticatePeer returns the process ID of the peer if that is root or this user. Any user can use an abstract address.
 func (c resolverConn) authenticatePeer() (processID int, err error) {

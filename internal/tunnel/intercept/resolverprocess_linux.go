@@ -56,7 +56,7 @@ type resolverRequest struct {
 // RunResolver runs the resolver process of a tunnel. It returns nil when it is no longer needed, and otherwise ctx.Err().
 // It calls onReady once a tunnel can attach.
 func RunResolver(ctx context.Context, options ResolverOptions, onReady func()) error {
-	listener, err := net.ListenUnix("unix", getResolverAddress(options.Interface))
+	listener, err := listenAsResolver(options.Interface)
 	if errors.Is(err, unix.EADDRINUSE) && options.ExitsWhenUnused {
 		return nil
 	} else if err != nil {
