@@ -460,7 +460,7 @@ func (t *Tunnel) reconcileRoutes() {
 		allRoutes := slices.Concat(routes, t.system.ListAllRoutes())
 		t.allRoutes.Store(&allRoutes)
 		exempt = selectExemptions(exempt, routes, allRoutes)
-		t.routing = savedRouting{formatExemptions(selectExemptions(excluded, routes, nil)), t.options.UDPServers, t.nat64.saved}
+		t.routing = savedRouting{t.subnets, formatExemptions(selectExemptions(excluded, routes, nil)), t.options.UDPServers, t.nat64.saved}
 		problems = append(problems, t.system.SetRoutes(routes, exempt), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets)))
 	}
 	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)

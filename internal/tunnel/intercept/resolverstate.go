@@ -24,6 +24,8 @@ type resolverState struct {
 
 // savedRouting is what the routes and rules of a stopped tunnel need beside its dnsCoverage.
 type savedRouting struct {
+	// Subnets is Tunnel.subnets, which includes the machine's LANs. An older release omits it.
+	Subnets []netip.Prefix `json:"subnets,omitempty"`
 	// Exempt omits the name servers and the tunnel's own connections. It has the form that parseExemption takes.
 	Exempt []string `json:"exempt,omitempty"`
 	// UDPServers is Options.UDPServers.

@@ -21,7 +21,12 @@ func (s *fallbackServer) reconcileStoppedRoutes() error {
 	if err = errors.Join(err, subnetError); err != nil {
 		return err
 	}
-	routes := slices.Concat(s.nat64.RestorePrefixes(blocked, options.Range), s.coverage.getAddressCoverage().Subnets, []netip.Prefix{options.Range})
+	subnets := s.coverage.getAddressCoverage().Subnets
+	if s.routing != nil && s.routing.Subnets != nil {
+		subnets = s.routing.Subnets
+	}
+	subnets = slices.Concat(subnets, listUncoveredRoutes(s.nat64.RestorePrefixes(blocked, options.Range), subnets))
+	routes, _ := planRoutes(options.Range, subnets, localSubnets)
 	translations := s.listNAT64Prefixes(blocked, localSubnets)
 	routes = mergeRoutes(append(routes, translations.translateRoutes(routes)...))
 	exempt, udpServerPorts := s.listSavedExemptions()
@@ -31,6 +36,10 @@ func (s *fallbackServer) reconcileStoppedRoutes() error {
 	// This also deletes the routes to the device, which the clients of a crashed tunnel need for their resets.
 	if slices.SortFunc(blocked, netip.Prefix.Compare); !slices.Equal(routes, blocked) {
 		err = errors.Join(err, reconcileRoutes(routingTable, options.Interface, 0, routes))
+	}
+	// The state of an older release lacks the LANs that its tunnel has guarded.
+	if s.routing != nil && s.routing.Subnets != nil {
+		err = errors.Join(err, s.system.GuardLANs(listCoveredLANs(subnets, localSubnets)))
 	}
 	return err
 }
