@@ -38,4 +38,4 @@ TCP stays in zone 0. Its entry rightly lasts as long as its connection, and the 
 - A forwarded query opens one netlink socket, where it opened three.
 
 **Cost.** A kernel without conntrack zones gets no redirection, like one without nftables. Each packet passes up to three more chains for each hook, which was not measured.
-Two tunnels of one machine must be upgraded together: while only the later one in the order of ranks is new, it takes the queries past the earlier one.
+A tunnel of an earlier release on the same machine [needs its queries left in zone 0](bugs/upgraded-tunnel-stops-dns-beside-older-one.md).

@@ -6,6 +6,8 @@
 
 **Cause.** From the code: the router's ICMP error is outside the zone of the reply, so it matches no entry, and the socket does not learn the path MTU.
 
-**Fix.** IPv4 replies have no DF flag. IPv6 is unchanged and was not tried.
+**Fix.** IPv4 replies have no DF flag.
+
+**Failed attempt for IPv6.** With `IPV6_MTU` at 1280, Linux fragments a datagram only if it exceeds the route's MTU too: one of 1398 bytes left whole. `TestKnownIssueLargeIPv6ReplyMissesLinkWithSmallerMTU` shows what remains.
 
 **Test.** `TestLargeIPv4ReplyPassesLinkWithSmallerMTU`.

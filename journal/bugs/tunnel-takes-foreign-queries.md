@@ -10,6 +10,6 @@
 
 The packet type would have been simpler for bridges, but `br_netfilter` overwrites it.
 
-**What remains.** A query's mark and user are known only to the kernel, so rules on those are followed only for probes. With `rp_filter=1` on the other link and no rule for its address, the reply is dropped, where the query used to take the default route.
+**What remains.** A query's mark and user are known only to the kernel, so rules on those are followed only for probes. [Strict reverse path filters](strict-rp-filter-drops-policy-routed-replies.md) were fixed later.
 
 **Cost.** Two or three route lookups for each redirected query, only on a machine with another program's routing table.

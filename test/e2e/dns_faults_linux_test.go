@@ -135,8 +135,8 @@ func TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults(t *testing.T
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := startGatewaySite(t)
 	// Clients often draw a port that an earlier client, or the tunnel itself, has used. The NAT keeps conntrack on without the tunnel.
-	s.laptop.require(`echo 40000 40255 > /proc/sys/net/ipv4/ip_local_port_range
-		nft 'table ip site { chain translate { type nat hook postrouting priority srcnat; oifname eth0 masquerade; }; }'`)
+	const ruleset = "table ip site { chain translate { type nat hook postrouting priority srcnat; oifname eth0 masquerade; }; }"
+	s.laptop.require("echo 40000 40255 > /proc/sys/net/ipv4/ip_local_port_range; nft '" + ruleset + "'")
 	checker := &dnsChecker{t: t}
 	defer checker.stopClients()
 	for _, server := range append(s.startUnlistedServers(), s.startSlowServer()...) {
@@ -144,11 +144,15 @@ func TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults(t *testing.T
 	}
 	// The name server has an address for every name in the search domain.
 	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte(laptopResolvConf+"search office.example\noptions timeout:1\n"), 0))
-	checker.startClient("the C library", []string{"wms.corp.example", "lan.holdfast.internal"}, func(name string) string {
-		output, _ := s.laptop.run("getent ahostsv4 " + name)
-		ip, _, _ := strings.Cut(output, " ")
-		return ip
-	})
+	// The gateway does not know its device's search domain.
+	requireNoError(t, os.WriteFile(s.scanner.resolvConfPath, []byte(laptopResolvConf+"search hall.example\noptions timeout:1\n"), 0))
+	for _, client := range []*machine{s.laptop, s.scanner} {
+		checker.startClient("the C library of "+client.name, []string{"wms.corp.example", "lan.holdfast.internal"}, func(name string) string {
+			output, _ := client.run("getent ahostsv4 " + name)
+			ip, _, _ := strings.Cut(output, " ")
+			return ip
+		})
+	}
 	var tunnel *launcher.Process
 	startTunnel := func() {
 		tunnel = s.startTunnel(fmt.Sprint("tunnel-", checker.phase.Load()))
@@ -158,13 +162,16 @@ func TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults(t *testing.T
 	checker.requireRecovery("no tunnel has run")
 	startTunnel()
 	detector := startLeakDetector(t)
+	boundSocket := s.laptop.dialOnLink(coveredIPv4 + ":9")
+	defer boundSocket.Close()
 	var sendMutex sync.Mutex
 	checker.repeatTask(func() {
 		sendMutex.Lock()
 		defer sendMutex.Unlock()
 		if checker.isCovering.Load() {
-			if leaks := detector.listLeaks("covered", s.listOutboundRoutes()); len(leaks) > 0 {
-				t.Errorf("datagrams left in clear in phase=%d: %q", checker.phase.Load(), leaks)
+			_, _ = boundSocket.Write([]byte("bound"))
+			if leaks := detector.listLeaks("covered", s.listOutboundRoutes()); len(leaks) > 0 || detector.hasPayload("bound") {
+				t.Errorf("datagrams left in clear in phase=%d: routes=%q bound_socket=%t", checker.phase.Load(), leaks, detector.hasPayload("bound"))
 			}
 		}
 	})
@@ -191,6 +198,15 @@ func TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults(t *testing.T
 			checker.requireRecovery("the tunnel is paused")
 			tunnel.Resume()
 			checker.requireRecovery("the tunnel has resumed")
+		},
+		func() {
+			tunnel.Pause()
+			s.laptop.require("nft 'flush ruleset; " + ruleset + "'")
+			checker.requireRecovery("the firewall is reloaded beside a paused tunnel")
+			tunnel.Resume()
+			waitUntil(t, convergenceTimeout, "the tables are restored", func() error {
+				return s.laptop.checkOutput("nft list table inet holdfast-holdfast0; nft list table inet holdfast-holdfast0/dns", "")
+			})
 		},
 		func() {
 			resolver := waitForResolver(t, 0)

@@ -132,18 +132,18 @@ func TestUDPProbePassesFirewallThatSetsConnectionMarkAfterNAT(t *testing.T) {
 	waitForAnswer(t, route{s.scanner, "", "10.99.9.9"}, "wms.corp.example.", "198.1")
 }
 
-func TestLargeIPv4ReplyPassesLinkWithSmallerMTU(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
+// startLargeReplySite returns a function that asks server for a reply above the MTU of the client's link.
+func startLargeReplySite(t *testing.T, server string) (query func() error) {
 	s := startGatewaySite(t)
 	device := s.newMachine("device", s.scanner, "10.8.0", "")
-	s.scanner.require("echo 1 > /proc/sys/net/ipv4/ip_forward; ip link set device mtu 1280")
-	s.laptop.require("ip route add 10.8.0.0/24 via 192.168.50.2")
+	s.scanner.require(`echo 1 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding
+		ip link set device mtu 1280; ip address add fd08::1/64 dev device nodad`)
+	device.require("ip address add fd08::2/64 dev eth0 nodad; ip route add default via fd08::1")
+	s.laptop.require("ip route add 10.8.0.0/24 via 192.168.50.2; ip route add fd08::/64 via fd50::2")
 	runShell(t, "ip address add 10.99.9.9/32 dev lo")
-	socket, err := net.ListenPacket("udp", "10.99.9.9:53")
+	socket, err := net.ListenPacket("udp", net.JoinHostPort(server, "53"))
 	requireNoError(t, err)
-	defer socket.Close()
+	t.Cleanup(func() { socket.Close() })
 	go func() {
 		_ = dns.ActivateAndServe(nil, socket, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
 			reply := new(dns.Msg).SetReply(query)
@@ -153,8 +153,9 @@ func TestLargeIPv4ReplyPassesLinkWithSmallerMTU(t *testing.T) {
 		}))
 	}()
 	s.startTunnel("tunnel")
-	waitUntil(t, convergenceTimeout, "a reply above the MTU arrives", func() error {
-		conn, err := route{device, "", "10.99.9.9"}.dial("udp", "53")
+	waitForAnswer(t, route{device, "", server}, "wms.corp.example.", "198.1")
+	return func() error {
+		conn, err := route{device, "", server}.dial("udp", "53")
 		if err != nil {
 			return err
 		}
@@ -162,39 +163,129 @@ func TestLargeIPv4ReplyPassesLinkWithSmallerMTU(t *testing.T) {
 		query := new(dns.Msg).SetQuestion("keys.example.", dns.TypeTXT).SetEdns0(dns.DefaultMsgSize, false)
 		reply, _, err := (&dns.Client{Timeout: exchangeTimeout}).ExchangeWithConn(query, &dns.Conn{Conn: conn})
 		return checkCondition(err == nil && reply.Len() > 1280, "reply=%v error=%v", reply, err)
-	})
+	}
 }
 
-func TestKnownIssueStrictReversePathFilterDropsRepliesOfPolicyRoute(t *testing.T) {
+func TestLargeIPv4ReplyPassesLinkWithSmallerMTU(t *testing.T) {
+	if enterNamespaces(t) {
+		waitUntil(t, convergenceTimeout, "a reply above the MTU arrives", startLargeReplySite(t, "10.99.9.9"))
+	}
+}
+
+func TestKnownIssueLargeIPv6ReplyMissesLinkWithSmallerMTU(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	// Without the tunnel, the second reply would have the path MTU.
+	if query := startLargeReplySite(t, "fd99::1"); query() == nil || query() == nil {
+		t.Fatal("the known issue no longer shows")
+	}
+	t.Skip("expected failure: the tunnel's socket does not learn the path MTU of a redirected IPv6 reply")
+}
+
+func TestStrictReversePathFilterAdmitsRepliesOfPolicyRoute(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startGatewaySite(t)
+	s.startUnlistedServers()
 	vpn := s.newMachine("vpn", s.laptop, "10.65.0", "")
 	vpn.require("ip address add 10.99.9.9/32 dev lo")
-	vpn.startNameServer("10.99.9.9", publicAddress)
-	s.laptop.require(`echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter; echo 1 > /proc/sys/net/ipv4/conf/vpn/rp_filter
+	vpn.startNameServer("10.99.9.9", "192.0.2.81")
+	s.laptop.require(`echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter; echo 1 | tee /proc/sys/net/ipv4/conf/{vpn,eth0}/rp_filter
 		ip route add default via 10.65.0.2 table 100; ip rule add from 192.168.50.0/24 to 10.99.9.9 lookup 100 priority 20000`)
 	server := route{s.scanner, "", "10.99.9.9"}
-	waitForAnswer(t, server, "www.example.", publicAddress)
-	s.startTunnel("tunnel")
+	waitForAnswer(t, server, "www.example.", "192.0.2.81")
+	original := s.laptop.require("ip rule")
+	tunnel := s.startTunnel("tunnel")
 	waitForAnswer(t, server, "wms.corp.example.", "198.1")
-	if _, err := queryAddress(server, "www.example."); err == nil {
-		t.Fatal("the known issue no longer shows")
+	waitForAnswerOnBothProtocols(t, server, "192.0.2.81")
+	waitForAnswerOnBothProtocols(t, route{s.laptop, "", "10.99.9.9"}, publicAddress)
+	tunnel.Stop()
+	s.removeTunnel()
+	if remaining := s.laptop.require("ip rule"); remaining != original {
+		t.Errorf("rules after the removal:\n%s\nexpected:\n%s", remaining, original)
 	}
-	t.Skip("expected failure: rp_filter=1 drops the reply to a query that the tunnel repeats on a policy route")
 }
 
-func TestKnownIssueSearchOfMasqueradedDeviceGetsPublicAddress(t *testing.T) {
+func TestSearchOfMasqueradedDeviceGetsNoPublicAddress(t *testing.T) {
 	skipWithoutNft(t)
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startGatewaySite(t)
 	s.laptop.require(`nft 'table ip site { chain translate { type nat hook postrouting priority srcnat; ip saddr 192.168.50.0/24 oifname != scanner masquerade; }; }'`)
-	// The name server has an address for every name in this search domain.
-	requireNoError(t, os.WriteFile(s.scanner.resolvConfPath, []byte("nameserver 10.99.1.1\nsearch hall.example\n"), 0))
 	s.startTunnel("tunnel").Stop()
-	waitUntil(t, convergenceTimeout, "the known issue shows", func() error { return s.scanner.checkOutput("getent ahostsv4 wms.corp.example", publicAddress) })
-	t.Skip("expected failure: beside a stopped tunnel, a masqueraded device's search for a covered name reaches a wildcard record")
+	for _, server := range []string{"10.99.1.1", "198.18.0.2"} {
+		// The name server has an address for every name in this search domain.
+		requireNoError(t, os.WriteFile(s.scanner.resolvConfPath, []byte("nameserver "+server+"\nsearch hall.example\n"), 0))
+		// Only the first seconds after a takeover fail such a name by itself.
+		waitForAnswer(t, route{s.scanner, "", server}, "wms.corp.example.other.example.", publicAddress)
+		if output, _ := s.scanner.run("getent ahostsv4 wms.corp.example"); output != "" {
+			t.Errorf("server=%s: the covered name has addresses:\n%s", server, output)
+		}
+	}
+}
+
+func TestSearchOfDeviceEndsAfterEachTakeover(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	// The machine's own lookups show which process serves, and are not part of the device's search.
+	local, device := route{s.laptop, "", "10.99.1.1"}, route{s.scanner, "", "10.99.1.1"}
+	tunnel := s.startTunnel("tunnel")
+	waitForAnswer(t, local, "wms.corp.example.", "198.1")
+	for index, takeOver := range []func(){tunnel.Pause, tunnel.Resume, tunnel.Kill} {
+		name := fmt.Sprintf("label-%d.site12.example.hall.example.", index)
+		waitForAnswer(t, device, name, publicAddress)
+		takeOver()
+		waitUntil(t, convergenceTimeout, fmt.Sprintf("takeover %d ends the search", index), func() error {
+			_, err := queryAddress(device, name)
+			return checkCondition(err != nil && strings.Contains(err.Error(), "SERVFAIL"), "error=%v", err)
+		})
+	}
+}
+
+func TestQueryToUnknownAddressOfBridgeIsRefused(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	client := s.newMachine("client", s.laptop, "172.30.0", "")
+	s.laptop.require(`ip link add guests up type bridge; ip address flush dev client; ip address add 172.30.0.1/24 dev guests; ip link set client master guests`)
+	runShell(t, "ip route replace 172.30.0.0/24 via 10.99.1.2")
+	server := route{client, "", "10.99.1.1"}
+	tunnel := s.startTunnel("tunnel")
+	waitForAnswer(t, server, "wms.corp.example.", "198.1")
+	// No process learns of the change.
+	tunnel.Pause()
+	killResolverGroup(t)
+	tunnel.Kill()
+	s.laptop.require("ip link set guests address 2a:00:00:00:00:03")
+	client.require("ip neighbor replace 172.30.0.1 dev eth0 lladdr 2a:00:00:00:00:03")
+	if ip, err := queryAddress(server, "wms.corp.example."); err == nil {
+		t.Errorf("the covered name has address=%s, expected none", ip)
+	}
+	s.removeTunnel()
+	waitForAnswer(t, server, "wms.corp.example.", publicAddress)
+}
+
+func TestGatewayThatForwardsOnSomeLinksInspectsQueries(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.laptop.require("echo 0 > /proc/sys/net/ipv4/ip_forward; echo 1 | tee /proc/sys/net/ipv4/conf/{scanner,eth0}/forwarding")
+	s.startUnlistedServers()
+	tunnel := s.startTunnel("tunnel")
+	for _, server := range []string{"10.99.1.1", "10.99.9.9"} {
+		waitForAnswer(t, route{s.scanner, "", server}, "wms.corp.example.", "198.1")
+		waitForAnswer(t, route{s.scanner, "", server}, "www.example.", publicAddress)
+	}
+	tunnel.Stop()
+	waitForAnswerOnBothProtocols(t, route{s.scanner, "", "10.99.9.9"}, publicAddress)
+	if ip, err := queryAddress(route{s.scanner, "", "10.99.9.9"}, "wms.corp.example."); err == nil {
+		t.Errorf("the stopped tunnel's name has address=%s, expected none", ip)
+	}
 }

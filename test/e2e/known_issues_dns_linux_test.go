@@ -58,9 +58,7 @@ func TestKnownIssueFlushedRulesetLetsBoundSocketSendInClear(t *testing.T) {
 	defer conn.Close()
 	waitUntil(t, convergenceTimeout, "the known issue shows", func() error {
 		_, err := conn.Write([]byte("payload"))
-		detector.mutex.Lock()
-		defer detector.mutex.Unlock()
-		return checkCondition(detector.payloads["payload"], "nothing has arrived: error=%v", err)
+		return checkCondition(detector.hasPayload("payload"), "nothing has arrived: error=%v", err)
 	})
-	t.Skip("expected failure: until a process restores the ruleset, a socket that is bound to an interface reaches a covered address on its link")
+	t.Skip("expected failure: without either process, nft flush ruleset lets a socket that is bound to an interface reach a covered address on its link")
 }

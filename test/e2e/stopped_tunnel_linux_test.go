@@ -39,6 +39,20 @@ func TestResolverRestoresRoutesAndRulesFromSavedState(t *testing.T) {
 	requireRepair("deleted during a crash")
 }
 
+func TestStoppedTunnelLeavesNewLANLocalAndGuardsIt(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.startTunnel("tunnel").Stop()
+	// The service covers 10.20.0.0/24.
+	s.laptop.require("ip address add 10.20.0.130/25 dev eth0")
+	waitUntil(t, convergenceTimeout, "a neighbor is reachable, and the rest of the subnet is not", func() error {
+		return s.laptop.checkOutput("ip route show table 18501 | grep 10.20.0.128/25; if ip route get 10.20.0.5; then exit 1; fi; ip route get 10.20.0.131", "dev eth0")
+	})
+	requireNoError(t, s.laptop.checkOutput("ip address delete 10.20.0.130/25 dev eth0; ip route get 10.20.0.131 || echo unreachable", "unreachable"))
+}
+
 func TestStoppedTunnelExemptsOnlyCurrentNameServer(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

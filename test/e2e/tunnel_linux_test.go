@@ -166,6 +166,12 @@ func startLeakDetector(t *testing.T) *leakDetector {
 	return detector
 }
 
+func (d *leakDetector) hasPayload(payload string) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.payloads[payload]
+}
+
 // listLeaks sends a datagram on each route, and returns the routes on which one of this stage has arrived.
 func (d *leakDetector) listLeaks(stage string, routes []route) (leaks []string) {
 	var payloads []string

@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wirrin-logistics/holdfast/test/launcher"
+)
+
+func TestFlushedRulesetLetsNoBoundSocketSendBesideEitherProcess(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.laptop.startEchoServers("")
+	waitForFirewall := func() {
+		waitUntil(t, convergenceTimeout, "the firewall is restored", func() error { return s.laptop.checkOutput("nft list table inet holdfast-holdfast0", "") })
+	}
+	tap := s.startWireTap()
+	// The caller has paused the process that would restore the firewall.
+	flushAndSend := func(state string) {
+		s.laptop.require("nft flush ruleset")
+		for _, destination := range []string{coveredIPv4, coveredIPv6} {
+			conn := s.laptop.dialOnLink(net.JoinHostPort(destination, "9"))
+			_, _ = conn.Write(formatPlaintext(state + " to " + destination))
+			conn.Close()
+		}
+		tap.requirePlaintexts()
+		waitForEchoes(t, "servers beside "+state, []route{{nil, coveredIPv4, "10.99.1.2"}, {nil, coveredIPv6, "fd99::2"}})
+	}
+	tunnel := s.startTunnel("tunnel", "--udp-server", echoPort)
+	waitForEchoes(t, "start", s.listOutboundRoutes())
+	tunnel.Pause()
+	flushAndSend("the tunnel")
+	tunnel.Resume()
+	tunnel.Stop()
+	// Only the resolver process can undo this flush, so it has taken over after the wait.
+	s.laptop.require("nft flush ruleset")
+	waitForFirewall()
+	requireNoError(t, syscall.Kill(waitForResolver(t, 0), syscall.SIGSTOP))
+	flushAndSend("the resolver process")
+}
+
+func TestRoutingRulesOfLaterVPNTakeNothingCovered(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	const listRules = "ip -4 rule; ip -6 rule"
+	// These are the commands of wg-quick. The uplink stands for its device.
+	const addVPNRules = "for family in 4 6; do ip -$family rule add not fwmark 51820 table 51820; ip -$family rule add table main suppress_prefixlength 0; done"
+	deleteVPNRules := strings.ReplaceAll(addVPNRules, " add ", " delete ")
+	s.laptop.require("ip route add default via 10.99.1.1 table 51820; ip route add default via fd99::1 table 51820")
+	s.laptop.startEchoServers("")
+	ipv6Server, original := s.startUnlistedServers()[2], s.laptop.require(listRules)
+	tunnel := s.startTunnel("tunnel", "--udp-server", echoPort)
+	for round := range 2 {
+		s.laptop.require(addVPNRules)
+		waitForEchoes(t, fmt.Sprint("beside the VPN in round ", round), append(s.listOutboundRoutes(), route{nil, coveredIPv4, "10.99.1.2"}))
+		requireNoError(t, s.laptop.checkOutput("ip route get 192.0.2.1", "table 51820"))
+		if round == 0 {
+			s.laptop.require(deleteVPNRules)
+			waitUntil(t, convergenceTimeout, "the copies are deleted", func() error { return s.laptop.checkOutput("! ("+listRules+") | grep proto.22", "") })
+		}
+	}
+	tunnel.Pause()
+	killResolverGroup(t)
+	tunnel.Kill()
+	for _, server := range []route{ipv6Server, {s.scanner, "", "10.99.1.1"}} {
+		if ip, err := queryAddress(server, "wms.corp.example."); err == nil {
+			t.Errorf("without either process, %s gets address=%s, expected none", server.machine.name, ip)
+		}
+	}
+	s.removeTunnel()
+	if remaining := s.laptop.require(deleteVPNRules + "; " + listRules); remaining != original {
+		t.Errorf("rules after the removal:\n%s\nexpected:\n%s", remaining, original)
+	}
+}
+
+func TestResolverStartsAlthoughOtherUserHasItsAddress(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	var listener net.Listener
+	s.laptop.enter(func() (err error) {
+		// The raw call changes only this thread, which ends with the function.
+		const nobody = 65534
+		if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, 0, nobody, 0); errno != 0 {
+			return errno
+		}
+		listener, err = net.Listen("unix", "@holdfast-resolver/holdfast0")
+		return err
+	})
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+	server := route{s.laptop, "", "10.99.1.1"}
+	for _, logName := range []string{"first", "second"} {
+		tunnel := s.startTunnel(logName)
+		waitForAnswer(t, server, "wms.corp.example.", "198.1")
+		waitUntil(t, convergenceTimeout, "the resolver process has its state", func() error {
+			return s.laptop.checkOutput("cat "+s.resolveIdentity("scanner")+".resolver", "wms.corp.example")
+		})
+		tunnel.Stop()
+		waitForAnswer(t, server, "www.example.", publicAddress)
+	}
+	s.removeTunnel()
+	waitUntil(t, convergenceTimeout, "the resolver process has ended", func() error { return checkCondition(findResolver() == 0, "it runs") })
+	waitForAnswer(t, server, "wms.corp.example.", publicAddress)
+}
+
+func TestRollingUpgradeOfLaterTunnelKeepsDNS(t *testing.T) {
+	currentPath, previousPath := useEarlierRelease(t, "HOLDFAST_PREVIOUS_BINARY")
+	// The copy of the test gets this program as HOLDFAST_BINARY.
+	if binaryPath = currentPath; !enterNamespaces(t) {
+		return
+	}
+	binaryPath = previousPath
+	s := startGatewaySite(t)
+	s.applyManifest(`{"kind": "Service", "name": "erp", "addresses": ["erp.corp.example"]}
+		{"kind": "Policy", "name": "erp", "action": "dial", "identities": {"names": ["server"]}, "services": {"names": ["erp"]}}`).requireExit(0)
+	servers := s.startUnlistedServers()
+	// This name gives the last rank but one.
+	startSecond := func(path, logName string) *launcher.Process {
+		process := s.laptop.start(logName, path, "tunnel", "--identity", s.resolveIdentity("server"), "--interface", "holdfast1", "--range", "100.100.0.0/16")
+		s.waitForLog(logName, "intercepting")
+		return process
+	}
+	waitForAnswers := func() {
+		for _, server := range servers[2:] {
+			for name, expected := range map[string]string{"www.example.": publicAddress, "wms.corp.example.": "198.1", "erp.corp.example.": "100.100."} {
+				waitForAnswer(t, server, name, expected)
+			}
+		}
+	}
+	first := s.startTunnel("first")
+	startSecond(previousPath, "second").Stop()
+	startSecond(currentPath, "second-upgraded")
+	waitForAnswers()
+	first.Stop()
+	binaryPath = currentPath
+	s.startTunnel("first-upgraded")
+	waitForAnswers()
+}
