@@ -218,3 +218,28 @@ func TestStoppedTunnelEndsSearchOfDeviceAndForAlias(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartCoversNamesThatOnlyResolverHasKept(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	server, servicesPath := route{s.laptop, "", "10.99.1.1"}, s.resolveIdentity("scanner")+".services"
+	s.startTunnel("first").Stop()
+	s.laptop.require("cp " + servicesPath + " outdated")
+	tunnel := s.startTunnel("second")
+	s.applyManifest(`{"kind": "Service", "name": "erp", "attributes": ["warehouse"], "addresses": ["erp.example", "*.erp.example"]}`).requireExit(0)
+	waitForAnswer(t, server, "erp.example.", "198.1")
+	tunnel.Stop()
+	// The file is as after a failed write.
+	s.laptop.require("cp outdated " + servicesPath)
+	pauseNodes(s.Routers...)
+	tunnel = s.laptop.start("offline", binaryPath, "tunnel", "--identity", s.resolveIdentity("scanner"))
+	for _, name := range []string{"wms.corp.example.", "erp.example.", "db.erp.example."} {
+		waitForAnswer(t, server, name, "198.1")
+	}
+	resumeNodes(s.Routers...)
+	s.applyManifest(`{"kind": "Service", "name": "erp", "attributes": ["warehouse"], "addresses": ["erp.example"]}`).requireExit(0)
+	waitForAnswer(t, server, "db.erp.example.", publicAddress)
+	tunnel.Stop()
+}

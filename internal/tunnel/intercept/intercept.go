@@ -159,6 +159,8 @@ type system interface {
 	ListLocalSubnets() ([]netip.Prefix, error)
 	// SetResolver sends the system's queries to the tunnel, and prepares the resolver process to take over.
 	SetResolver(settings resolverSettings) error
+	// GetResolverState returns what the resolver process had when the system was opened, or nil.
+	GetResolverState() *resolverState
 	// ReleaseResolver sends new queries to the resolver process.
 	ReleaseResolver() error
 	// TakeAdvertisedNAT64Prefixes returns the prefixes that routers have advertised since the last call.
@@ -280,6 +282,10 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		t.nat64.AddPrefixes(saved.NAT64Prefixes)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved services", "path", options.ServicesFile, "error", err)
+	}
+	// The last run may have failed to save its services.
+	if newer := system.GetResolverState().findNewerView(options.ClusterID, saved.knownViews); newer != nil {
+		t.adoptViews(knownViews{saved.View, newer})
 	}
 	// The last run's routes need no disk.
 	blocked, _ := system.ListRoutes()
@@ -460,7 +466,10 @@ func (t *Tunnel) reconcileRoutes() {
 		allRoutes := slices.Concat(routes, t.system.ListAllRoutes())
 		t.allRoutes.Store(&allRoutes)
 		exempt = selectExemptions(exempt, routes, allRoutes)
-		t.routing = savedRouting{t.subnets, formatExemptions(selectExemptions(excluded, routes, nil)), t.options.UDPServers, t.nat64.saved}
+		t.routing = savedRouting{
+			ClusterID: t.options.ClusterID, ViewIndex: t.views.getCoveredIndex(), Subnets: t.subnets,
+			Exempt: formatExemptions(selectExemptions(excluded, routes, nil)), UDPServers: t.options.UDPServers, NAT64Prefixes: t.nat64.saved,
+		}
 		problems = append(problems, t.system.SetRoutes(routes, exempt), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets)))
 	}
 	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)

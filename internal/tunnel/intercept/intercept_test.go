@@ -59,6 +59,7 @@ func (*fakeSystem) TakeAdvertisedNAT64Prefixes() nat64Prefixes   { return nil }
 func (*fakeSystem) ListLocalSubnets() ([]netip.Prefix, error) { return nil, nil }
 func (s *fakeSystem) ListRoutes() ([]netip.Prefix, error)     { return s.routes, nil }
 func (*fakeSystem) ListAllRoutes() []netip.Prefix             { return nil }
+func (*fakeSystem) GetResolverState() *resolverState          { return nil }
 func (*fakeSystem) SetResolver(resolverSettings) error        { return nil }
 func (*fakeSystem) WatchChanges() <-chan struct{}             { return nil }
 func (s *fakeSystem) ListNameServers() nameServers {

@@ -102,6 +102,8 @@ func (s *parentSystem) Close() error {
 }
 
 // The settings of SetRoutes send every query of the system's resolver to the tunnel.
+func (*parentSystem) GetResolverState() *resolverState { return nil }
+
 func (*parentSystem) SetResolver(resolverSettings) error { return nil }
 func (*parentSystem) ReleaseResolver() error             { return nil }
 

@@ -35,6 +35,8 @@ type resolverLink struct {
 	options Options
 	// executable is the path of this program.
 	executable string
+	// initialState is from the reply to attachResolver, or nil.
+	initialState *resolverState
 	// requests is notified when latest changes, and acknowledgments when acknowledged does.
 	requests, acknowledgments chan struct{}
 	// conn is nil while there is no connection. After Start, only maintain uses it.
@@ -55,21 +57,22 @@ func attachResolver(options Options) (*resolverLink, deviceHandle, error) {
 	if err != nil {
 		return link, noDevice, nil //nolint:nilerr // No process listens.
 	}
-	handle, err := link.attach(conn)
+	state, handle, err := link.attach(conn)
+	link.initialState = state
 	if errors.Is(err, errRefusedByResolver) {
 		return nil, noDevice, err
 	}
 	return link, handle, nil
 }
 
-func (l *resolverLink) attach(conn resolverConn) (deviceHandle, error) {
-	handle, err := callResolver(conn, attachRequest)
+func (l *resolverLink) attach(conn resolverConn) (*resolverState, deviceHandle, error) {
+	state, handle, err := callResolver(conn, attachRequest)
 	if err != nil {
 		conn.Close()
-		return noDevice, err
+		return nil, noDevice, err
 	}
 	l.conn = conn
-	return handle, nil
+	return state, handle, nil
 }
 
 // connect starts a resolver process if none listens, and waits for it.
@@ -86,21 +89,22 @@ func (l *resolverLink) connect(ctx context.Context) (deviceHandle, error) {
 		}
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	return l.attach(conn)
+	_, handle, err := l.attach(conn)
+	return handle, err
 }
 
 // callResolver sends the first request of a connection. It kills a process that does not reply, which holds the device.
-func callResolver(conn resolverConn, kind requestKind) (deviceHandle, error) {
+func callResolver(conn resolverConn, kind requestKind) (*resolverState, deviceHandle, error) {
 	processID, err := conn.authenticatePeer()
 	if err != nil && kind != removeRequest {
-		return noDevice, err
+		return nil, noDevice, err
 	}
-	handle, err := conn.Call(resolverMessage{Kind: kind}, noDevice)
+	reply, handle, err := conn.Call(resolverMessage{Kind: kind}, noDevice)
 	if errors.Is(err, os.ErrDeadlineExceeded) && processID > 0 && unix.Kill(processID, unix.SIGKILL) == nil {
 		_ = conn.SetReadDeadline(time.Now().Add(messageTimeout))
 		_, _ = conn.Read(make([]byte, 1))
 	}
-	return handle, err
+	return reply.State, handle, err
 }
 
 // startSupervised runs command in a session of its own, and again at most once a second until it succeeds.
@@ -264,7 +268,7 @@ func stopResolver(interfaceName string) error {
 			requests.Go(func() error {
 				defer conn.Close()
 				_, peerError := conn.authenticatePeer()
-				if _, err := callResolver(conn, removeRequest); errors.Is(err, errRefusedByResolver) && peerError == nil {
+				if _, _, err := callResolver(conn, removeRequest); errors.Is(err, errRefusedByResolver) && peerError == nil {
 					return err
 				}
 				return nil

@@ -24,7 +24,7 @@ const (
 type requestKind string
 
 const (
-	// attachRequest starts a tunnel's connection. The resolver stops reading the device, and its reply carries that, if it has one.
+	// attachRequest starts a tunnel's connection. The resolver stops reading the device, and its reply carries that and the state, if it has them.
 	attachRequest requestKind = "attach"
 	// stateRequest carries the state and the device. The tunnel answers DNS from its first on.
 	stateRequest requestKind = "state"
@@ -112,10 +112,10 @@ func (c resolverConn) Receive() (message resolverMessage, handle deviceHandle, e
 // errRefusedByResolver wraps the Error of a reply.
 var errRefusedByResolver = errors.New("the resolver process refuses")
 
-// Call sends a request, and returns the handle of its reply.
-func (c resolverConn) Call(request resolverMessage, handle deviceHandle) (deviceHandle, error) {
+// Call sends a request, and returns its reply with the handle of that.
+func (c resolverConn) Call(request resolverMessage, handle deviceHandle) (resolverMessage, deviceHandle, error) {
 	if err := c.Send(request, handle); err != nil {
-		return noDevice, err
+		return resolverMessage{}, noDevice, err
 	}
 	_ = c.SetReadDeadline(time.Now().Add(messageTimeout))
 	reply, received, err := c.Receive()
@@ -124,5 +124,5 @@ func (c resolverConn) Call(request resolverMessage, handle deviceHandle) (device
 		received.Close()
 		err = fmt.Errorf("%w: %s", errRefusedByResolver, reply.Error)
 	}
-	return received, err
+	return reply, received, err
 }

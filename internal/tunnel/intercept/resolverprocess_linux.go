@@ -165,7 +165,7 @@ func (p *resolverProcess) handleRequest(request resolverRequest) (isDone bool) {
 		p.reconcile()
 		return false
 	case attachRequest:
-		p.isAttached, replyHandle = true, p.handle
+		p.isAttached, replyHandle, reply.State = true, p.handle, p.state
 		p.reconcileServer()
 	case stateRequest:
 		isDone = p.handleState(&request)

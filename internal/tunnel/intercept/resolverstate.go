@@ -24,6 +24,9 @@ type resolverState struct {
 
 // savedRouting is what the routes and rules of a stopped tunnel need beside its dnsCoverage.
 type savedRouting struct {
+	// ViewIndex is the index in the log of ClusterID up to which the tunnel has covered the services.
+	ClusterID string `json:"cluster_id,omitempty"`
+	ViewIndex uint64 `json:"view_index,omitempty"`
 	// Subnets is Tunnel.subnets, which includes the machine's LANs. An older release omits it.
 	Subnets []netip.Prefix `json:"subnets,omitempty"`
 	// Exempt omits the name servers and the tunnel's own connections. It has the form that parseExemption takes.
@@ -37,6 +40,25 @@ type savedRouting struct {
 // hasSameServer reports whether other differs at most in what it covers.
 func (s *resolverState) hasSameServer(other *resolverState) bool {
 	return s.Range == other.Range && s.DNSListen == other.DNSListen && s.Rank == other.Rank
+}
+
+// findNewerView returns what s covers as a view without services, if that is newer than views. s may be nil.
+func (s *resolverState) findNewerView(clusterID string, views knownViews) *View {
+	if s == nil || s.Routing == nil || s.Routing.ClusterID != clusterID || s.Routing.ViewIndex <= views.getCoveredIndex() {
+		return nil
+	}
+	addresses := slices.Clone(s.Coverage.Names)
+	for _, domain := range s.Coverage.WildcardDomains {
+		addresses = append(addresses, "*."+domain)
+	}
+	for _, subnet := range s.Routing.Subnets {
+		addresses = append(addresses, subnet.String())
+	}
+	view := &View{Index: s.Routing.ViewIndex}
+	for _, text := range addresses {
+		view.Services = append(view.Services, Service{Addresses: []string{text}})
+	}
+	return view
 }
 
 // savedCoverage is the coverageSource of the resolver process. It assigns no address: only the tunnel may.

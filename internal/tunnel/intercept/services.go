@@ -38,8 +38,15 @@ type View struct {
 // knownViews holds the newest signed view, by which connections are routed, and what stays covered beside it.
 type knownViews struct {
 	View
-	// NewerUnsigned holds what an older release took from unsigned views. It stays covered until a signed view reaches its index.
+	// NewerUnsigned holds what an older release took from unsigned views, or what only the resolver process has kept. It stays covered until a signed view reaches its index.
 	NewerUnsigned *View `json:"newer_unsigned,omitempty"`
+}
+
+func (k knownViews) getCoveredIndex() uint64 {
+	if k.NewerUnsigned != nil {
+		return max(k.Index, k.NewerUnsigned.Index)
+	}
+	return k.Index
 }
 
 // addView returns false if view is unsigned or outdated.

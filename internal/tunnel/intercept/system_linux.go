@@ -248,6 +248,8 @@ func (s *linuxSystem) SetResolver(settings resolverSettings) error {
 	return err
 }
 
+func (s *linuxSystem) GetResolverState() *resolverState { return s.resolver.initialState }
+
 func (s *linuxSystem) ReleaseResolver() error {
 	s.resolver.Flush()
 	return s.dns.Release()
