@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -151,4 +152,27 @@ func TestRollingUpgradeOfLaterTunnelKeepsDNS(t *testing.T) {
 	binaryPath = currentPath
 	s.startTunnel("first-upgraded")
 	waitForAnswers()
+}
+
+func TestTunnelResolvesThroughGatewayWithSameRange(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.startTunnel("gateway")
+	requireNoError(t, os.WriteFile(s.scanner.resolvConfPath, []byte("nameserver 198.18.0.2\n"), 0))
+	s.scanner.require("echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter")
+	// This identity may dial nothing.
+	tunnel := s.scanner.start("device", binaryPath, "tunnel", "--identity", s.resolveIdentity("server"))
+	server := route{s.scanner, "", "198.18.0.2"}
+	waitUntil(t, convergenceTimeout, "the device's tunnel refuses the gateway's address", func() error {
+		_, _ = queryAddress(server, "wms.corp.example.")
+		return checkCondition(strings.Contains(s.readFile("logs/device.log"), "choose another --range"), "it has logged no warning")
+	})
+	if ip, err := queryAddress(server, "wms.corp.example."); err == nil {
+		t.Errorf("the gateway's name has address=%s in the device's range, expected none", ip)
+	}
+	waitForAnswer(t, server, "www.example.", publicAddress)
+	tunnel.Stop()
+	waitForAnswer(t, server, "www.example.", publicAddress)
 }

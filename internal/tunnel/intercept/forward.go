@@ -48,6 +48,8 @@ type nameServer struct {
 	dnssec    dnssecSettings
 	// isChosenByClient is set for the original destination of a redirected query.
 	isChosenByClient bool
+	// isGateway is set for another machine's tunnel that has this tunnel's DNS address.
+	isGateway bool
 }
 
 // tlsSettings describes DNS over TLS. The zero value turns it off.
@@ -74,6 +76,8 @@ type nameServers struct {
 	others []nameServer
 	// linkIndexes holds the link of each of the machine's addresses.
 	linkIndexes map[netip.Addr]int
+	// gatewayLink is the link on which the tunnel's range would be without the tunnel, or 0.
+	gatewayLink int
 	// isForwarding is set if the machine forwards packets.
 	isForwarding bool
 	// validator is nil unless systemd-resolved validates names.

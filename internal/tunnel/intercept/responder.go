@@ -1,9 +1,11 @@
 package intercept
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/miekg/dns"
@@ -43,6 +45,7 @@ type responder struct {
 	searchList      atomic.Pointer[searchList]
 	divertedQueries divertedQueries
 	unanswered      unansweredLookups
+	gatewayWarning  sync.Once
 }
 
 // dnsQuery is a client's message.
@@ -115,12 +118,34 @@ func (r *responder) selectScopes(query dnsQuery) (scopes []scope) {
 	if query.server.IsValid() {
 		return []scope{{query.server}}
 	}
-	for _, servers := range r.nameServers.Load().selectForwarders(query.getName()) {
+	system := r.nameServers.Load()
+	forwarders := system.selectForwarders(query.getName())
+	for _, servers := range forwarders {
 		if servers = slices.DeleteFunc(slices.Clone(servers), r.isOwnAddress); len(servers) > 0 {
 			scopes = append(scopes, servers)
 		}
 	}
+	// A gateway gives its LAN that address as the only name server.
+	for _, server := range slices.Concat(forwarders...) {
+		if len(scopes) == 0 && server.Addr() == r.options.getDNSAddress() && system.gatewayLink != 0 {
+			scopes = []scope{{{AddrPort: server.AddrPort, linkIndex: cmp.Or(server.linkIndex, system.gatewayLink), isGateway: true}}}
+		}
+	}
 	return scopes
+}
+
+// refuseGatewayAddress fails a gateway's reply with an address in the tunnel's own range, where that may stand for another name.
+func (r *responder) refuseGatewayAddress(query dnsQuery, encoded []byte) []byte {
+	reply := new(dns.Msg)
+	if reply.Unpack(encoded) != nil || !slices.ContainsFunc(listAddresses(reply.Answer), r.options.Range.Contains) {
+		return encoded
+	}
+	r.gatewayWarning.Do(func() {
+		r.options.Logger.Warn("refusing the names that only the LAN's gateway covers, because it has the same range: choose another --range",
+			"name", query.getName(), "range", r.options.Range)
+	})
+	failReply(reply)
+	return encodeReply(reply, query.getMaxReplySize())
 }
 
 // resolveQuery returns a name server's reply as it was encoded, and nil for silence.
@@ -129,7 +154,11 @@ func (r *responder) resolveQuery(ctx context.Context, query dnsQuery) []byte {
 	if encoded, isTaken := r.nameServers.Load().askOtherTunnels(ctx, scopes, query); isTaken {
 		return encoded
 	}
-	return r.askServers(ctx, scopes, query)
+	encoded := r.askServers(ctx, scopes, query)
+	if len(scopes) > 0 && scopes[0][0].isGateway {
+		return r.refuseGatewayAddress(query, encoded)
+	}
+	return encoded
 }
 
 func encodeReply(reply *dns.Msg, maxSize int) []byte {

@@ -49,6 +49,7 @@ func (r *systemDNS) ListNameServers() nameServers {
 		forwarders: []scope{listed}, tunnels: upstreams.tunnels, others: upstreams.all,
 		linkIndexes: listLinkIndexes(), isForwarding: len(listForwardedFamilies()) > 0, prepareSocket: r.prepareSocket,
 	}
+	servers.gatewayLink = findOutputLink(getLastAddress(r.options.Range).Next(), netlink.RouteGetOptions{Mark: bypassMark})
 	if hasPolicyRouting() {
 		servers.keepClientRoute = r.keepClientRoute
 	}
@@ -65,7 +66,9 @@ func (r *systemDNS) ListNameServers() nameServers {
 // prepareSocket is nameServers.prepareSocket. It is safe for concurrent use.
 func (r *systemDNS) prepareSocket(server nameServer, descriptor uintptr) {
 	// A query to the tunnel's own address has passed no lower rank, so it starts at the first as a client's does.
-	if server.isChosenByClient || r.rank == 0 || server.tls.port != 0 {
+	if server.isGateway {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MARK, bypassMark)
+	} else if server.isChosenByClient || r.rank == 0 || server.tls.port != 0 {
 		r.rank.markSocket(descriptor)
 	}
 	if server.linkIndex != 0 {
