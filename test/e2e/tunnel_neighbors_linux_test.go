@@ -176,3 +176,16 @@ func TestTunnelResolvesThroughGatewayWithSameRange(t *testing.T) {
 	tunnel.Stop()
 	waitForAnswer(t, server, "www.example.", publicAddress)
 }
+
+func TestRepliesOfTunnelPassFirewallsReversePathRule(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	// firewalld has this rule for IPv6. The cluster's address is covered, so its replies come from another link.
+	s.laptop.require(`nft 'table inet own { chain received { type filter hook prerouting priority 10;
+		iif lo accept; ip saddr ` + clusterIP + ` accept; fib saddr . mark . iif oif missing drop; }; }'`)
+	s.startTunnel("tunnel")
+	waitForEchoes(t, "behind the firewall", s.listOutboundRoutes())
+}

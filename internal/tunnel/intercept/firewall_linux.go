@@ -13,7 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/address"
 )
 
-// Bits of a packet's mark. Only packets for covered addresses and the tunnel's own get one.
+// Bits of a packet's mark. Only packets for or from covered addresses and the tunnel's own get one.
 const (
 	// replyMark lets a packet for a covered address take the ordinary network.
 	replyMark = 1 << (24 + iota)
@@ -199,6 +199,11 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	postrouting := newBaseChain("postrouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPostrouting, classifyPriority)
 	// No connection starts in the tunnel, so this one's server has spoken first.
 	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), isOriginalDirection, setConnectionMark(reversedMark))
+	// A firewall's lookup of the reverse path has no ports, so only the mark makes it reach routingTable.
+	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), setPacketMark(outboundMark, outboundMark))
+	for _, deviceAddress := range []netip.Addr{f.deviceAddress, deviceIPv6Address} {
+		prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), matchDestination(deviceAddress), applyVerdict(expr.VerdictAccept))
+	}
 	for _, chain := range []*ruleChain{output, postrouting} {
 		chain.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
 		chain.addRule(matchConnectionMark(bypassingMark), applyVerdict(expr.VerdictAccept))
