@@ -189,3 +189,19 @@ func TestRepliesOfTunnelPassFirewallsReversePathRule(t *testing.T) {
 	s.startTunnel("tunnel")
 	waitForEchoes(t, "behind the firewall", s.listOutboundRoutes())
 }
+
+func TestGuardOfCoveredLANLeavesOtherPolicyRoutes(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	// The service covers 10.20.0.0/24. The last rule is as an earlier release has left it.
+	s.laptop.require(`ip address add 10.20.0.130/26 dev eth0; ip route add 192.0.2.0/24 via 10.99.1.1
+		ip route add default via 10.99.1.1 table 100; ip rule add to 192.0.2.0/24 table 100; ip rule add priority 32763 table main suppress_prefixlength 0`)
+	s.startTunnel("tunnel")
+	waitUntil(t, convergenceTimeout, "the LAN is guarded and reachable, and the policy route applies", func() error {
+		return s.laptop.checkOutput("ip route show table 18501 | grep 10.20.0.128/26; ip route get 10.20.0.131 | grep eth0; ip route get 192.0.2.1", "table 100")
+	})
+	s.laptop.require("ip address delete 10.20.0.130/26 dev eth0")
+	waitUntil(t, convergenceTimeout, "the LAN's rule is deleted", func() error { return s.laptop.checkOutput("! ip rule | grep ^32763", "") })
+}

@@ -22,7 +22,7 @@ const lanTable = routingTable - 1
 
 // The priorities of the routing rules outside rules_linux.go, which all tunnels share. See journal/tunnel-fail-closed.md.
 const (
-	// These two precede the main table. The first takes its routes other than the default.
+	// These two precede the main table. The first takes its routes other than the default, for the prefixes of lanTable.
 	specificRoutePriority, lanPriority = 32763, 32764
 	// lastResortPriority follows the main table.
 	lastResortPriority = 32770
@@ -116,13 +116,18 @@ func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
 		specific = slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return route.Bits() == 0 })
 	}
 	prefixes = slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return !containsPrefix(specific, prefix) })
-	families := map[int]bool{}
-	for _, prefix := range prefixes {
-		families[nl.GetIPFamily(prefix.Addr().AsSlice())] = true
+	if err := addLANRules(s.options.Interface, prefixes); err != nil {
+		return err
 	}
-	for family := range families {
-		specificRule, lanRule := netlink.NewRule(), netlink.NewRule()
+	return s.checks.lanRoutes.runIfChanged(s, prefixes, func() error { return replaceLANRoutes(s.options.Interface, prefixes) })
+}
+
+// addLANRules limits each rule with specificRoutePriority to one of prefixes, because it precedes other programs' rules.
+func addLANRules(interfaceName string, prefixes []netip.Prefix) error {
+	for _, prefix := range prefixes {
+		specificRule, lanRule, family := netlink.NewRule(), netlink.NewRule(), nl.GetIPFamily(prefix.Addr().AsSlice())
 		specificRule.Family, specificRule.Priority, specificRule.Table, specificRule.SuppressPrefixlen = family, specificRoutePriority, unix.RT_TABLE_MAIN, 0
+		specificRule.Dst, specificRule.Mark, specificRule.Mask = toIPNet(prefix), getOwnerMark(interfaceName), new(uint32(0))
 		lanRule.Family, lanRule.Priority, lanRule.Table = family, lanPriority, lanTable
 		for _, rule := range []*netlink.Rule{specificRule, lanRule} {
 			if err := ignoreErrno(netlink.RuleAdd(rule), unix.EEXIST); err != nil {
@@ -130,12 +135,43 @@ func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
 			}
 		}
 	}
-	return s.checks.lanRoutes.runIfChanged(s, prefixes, func() error { return reconcileRoutes(lanTable, s.options.Interface, 0, prefixes) })
+	return nil
+}
+
+// replaceLANRoutes follows addLANRules, and deletes the rules of the other prefixes. Earlier releases share
+// one rule for all destinations, which stays while lanTable has another tunnel's routes.
+func replaceLANRoutes(interfaceName string, prefixes []netip.Prefix) error {
+	if err := reconcileRoutes(lanTable, interfaceName, 0, prefixes); err != nil {
+		return err
+	}
+	rules, _ := netlink.RuleList(netlink.FAMILY_ALL)
+	for _, rule := range rules {
+		if !isSpecificRouteRule(rule) {
+			continue
+		}
+		prefix, _ := netip.ParsePrefix(rule.Dst.String())
+		isSurplus := rule.Mark == getOwnerMark(interfaceName) && !slices.Contains(prefixes, prefix)
+		if rule.Mark == 0 && rule.Dst == nil && len(prefixes) > 0 {
+			routes, _ := listRoutes(lanTable)
+			isSurplus = len(routes) == len(prefixes)
+		}
+		if !isSurplus {
+			continue
+		}
+		if err := ignoreErrno(netlink.RuleDel(&rule), unix.ENOENT); err != nil {
+			return fmt.Errorf("delete the routing rule with priority=%d: %w", rule.Priority, err)
+		}
+	}
+	return nil
+}
+
+func isSpecificRouteRule(rule netlink.Rule) bool {
+	return rule.Priority == specificRoutePriority && rule.Table == unix.RT_TABLE_MAIN && rule.SuppressPrefixlen == 0
 }
 
 // removeRoutes also removes the shared rules, unless another tunnel has routes.
 func removeRoutes(interfaceName string) error {
-	if err := errors.Join(reconcileRoutes(routingTable, interfaceName, 0, nil), reconcileRoutes(lanTable, interfaceName, 0, nil),
+	if err := errors.Join(reconcileRoutes(routingTable, interfaceName, 0, nil), replaceLANRoutes(interfaceName, nil),
 		reconcileRules(interfaceName, nil, nil, nil)); err != nil {
 		return err
 	}
@@ -148,9 +184,8 @@ func removeRoutes(interfaceName string) error {
 			return fmt.Errorf("list the routing rules: %w", err)
 		}
 		for _, rule := range rules {
-			isSpecificRoute := rule.Priority == specificRoutePriority && rule.Table == unix.RT_TABLE_MAIN && rule.SuppressPrefixlen == 0
 			isSkipTarget := rule.Priority == skipTargetPriority && rule.Table == 0
-			if (rule.Table < lanTable || rule.Table > routingTable+rankCount) && rule.Goto != skipTargetPriority && !isSkipTarget && !isSpecificRoute {
+			if (rule.Table < lanTable || rule.Table > routingTable+rankCount) && rule.Goto != skipTargetPriority && !isSkipTarget && !isSpecificRouteRule(rule) {
 				continue
 			}
 			if err := netlink.RuleDel(&rule); err != nil {
