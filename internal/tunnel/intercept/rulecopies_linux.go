@@ -22,7 +22,7 @@ const (
 // getCopyOffset returns routingRule.offset.
 func getCopyOffset(rule netlink.Rule) int {
 	index := int(rule.Protocol) - firstCopyProtocol
-	if index < 0 || index >= ruleSpan || rule.Priority < minDisplacingPriority-ruleSpan || rule.Priority >= refusalPriority {
+	if index < 0 || index >= ruleSpan || rule.Priority < minDisplacingPriority-2*ruleSpan || rule.Priority >= refusalPriority {
 		return 0
 	}
 	return refusalPriority + index - rule.Priority
@@ -47,8 +47,10 @@ func planRuleCopies(rules []netlink.Rule) (expected, actual []routingRule) {
 	if firstPriority == refusalPriority {
 		return nil, actual
 	}
+	// With a multiple of ruleSpan, a new copy never jumps into the one that it replaces.
+	offset := (refusalPriority - firstPriority + 2*ruleSpan - 1) / ruleSpan * ruleSpan
 	for index := range expected {
-		expected[index].offset = refusalPriority + ruleSpan - firstPriority
+		expected[index].offset = offset
 	}
 	return expected, actual
 }
@@ -58,7 +60,11 @@ func planRuleCopies(rules []netlink.Rule) (expected, actual []routingRule) {
 func reconcileRuleCopies(family int) (err error) {
 	orderLookupsLast := func(a, b routingRule) int { return cmp.Compare(a.encode(family).Table, b.encode(family).Table) }
 	for range maxRuleRounds {
-		rules, _ := netlink.RuleList(family)
+		rules, listError := netlink.RuleList(family)
+		// The kernel lacks the family, or a change has interrupted the list and causes another reconcile.
+		if listError != nil {
+			break
+		}
 		expected, actual := planRuleCopies(rules)
 		slices.SortStableFunc(expected, orderLookupsLast)
 		for _, rule := range expected {
