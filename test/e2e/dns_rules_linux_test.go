@@ -176,9 +176,12 @@ func TestKnownIssueLargeIPv6ReplyMissesLinkWithSmallerMTU(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
-	// Without the tunnel, the second reply would have the path MTU.
-	if query := startLargeReplySite(t, "fd99::1"); query() == nil || query() == nil {
-		t.Fatal("the known issue no longer shows")
+	query := startLargeReplySite(t, "fd99::1")
+	// Without the tunnel, the second reply would fit the path MTU.
+	for range 2 {
+		if query() == nil {
+			t.Fatal("the known issue no longer shows")
+		}
 	}
 	t.Skip("expected failure: the tunnel's socket does not learn the path MTU of a redirected IPv6 reply")
 }

@@ -149,3 +149,16 @@ func TestSearchOfOtherMachineEndsAfterTakeover(t *testing.T) {
 		requireForwarding("at a standby without a gap", searched, true)
 	})
 }
+
+func TestKnownIssueDeniedNameDeniesLongerNamesOfOtherMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tunnel := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
+		tunnel.SetView(View{Services: []Service{{Name: "app", Addresses: []string{"corp.example"}}}, IsSigned: true})
+		device := netip.MustParseAddr("192.168.50.2")
+		tunnel.answerLocally(device, new(dns.Msg).SetQuestion("corp.example.", dns.TypeAAAA))
+		if tunnel.answerLocally(device, new(dns.Msg).SetQuestion("corp.example.au.", dns.TypeAAAA)) == nil {
+			t.Fatal("the known issue no longer shows")
+		}
+	})
+	t.Skip("expected failure: an unrelated lookup of another machine counts as the next step of its search")
+}
