@@ -8,6 +8,8 @@
 
 **Fix.** The saved state also has the services' subnets. The resolver process plans its routes from them as the tunnel does, and guards the new LAN.
 
+**Failed attempt.** The first version also deleted the guard of a former LAN, as a running tunnel does. `TestFormerLANOfStoppedTunnelIsUnreachable` showed that a lookup without ports then takes the default route, so the resolver process only adds guards.
+
 **Cost.** `IDENTITY_FILE.resolver` gains a field, and holds each subnet twice.
 
 **Test.** `TestStoppedTunnelLeavesNewLANLocalAndGuardsIt`.

@@ -237,7 +237,7 @@ func (p *resolverProcess) adoptState(state *resolverState) {
 
 // loadState ignores the file of a tunnel that has been removed, or has not run since the boot.
 func (p *resolverProcess) loadState() *resolverState {
-	if blocked, _ := listBlockedPrefixes(p.options.Interface); len(blocked) == 0 && !hasOwnRules(p.options.Interface) {
+	if blocked, _ := listBlockedPrefixes(routingTable, p.options.Interface); len(blocked) == 0 && !hasOwnRules(p.options.Interface) {
 		return nil
 	}
 	var state resolverState

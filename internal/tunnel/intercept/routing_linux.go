@@ -54,9 +54,9 @@ func listRoutes(table int) (map[routeKey]netlink.Route, error) {
 	return routes, nil
 }
 
-func listBlockedPrefixes(interfaceName string) (prefixes []netip.Prefix, err error) {
+func listBlockedPrefixes(table int, interfaceName string) (prefixes []netip.Prefix, err error) {
 	_, unreachableMetric := getMetrics(interfaceName)
-	routes, err := listRoutes(routingTable)
+	routes, err := listRoutes(table)
 	for key := range routes {
 		if key.metric == unreachableMetric {
 			prefixes = append(prefixes, key.prefix)
@@ -106,7 +106,19 @@ func reconcileRoutes(table int, interfaceName string, linkIndex int, prefixes []
 }
 
 // GuardLANs fills lanTable. It leaves out a prefix that takes the default route although the machine is attached to it.
-func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
+func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error { return s.setLANGuards(prefixes, nil) }
+
+// addLANGuards is GuardLANs, and keeps the guards that exist.
+func (s *linuxSystem) addLANGuards(prefixes []netip.Prefix) error {
+	guarded, err := listBlockedPrefixes(lanTable, s.options.Interface)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(guarded, netip.Prefix.Compare)
+	return s.setLANGuards(prefixes, guarded)
+}
+
+func (s *linuxSystem) setLANGuards(prefixes, kept []netip.Prefix) error {
 	var specific []netip.Prefix
 	if len(prefixes) > 0 {
 		routes, err := s.checks.mainRoutes.listPrefixes(s, unix.RT_TABLE_MAIN)
@@ -116,6 +128,7 @@ func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
 		specific = slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return route.Bits() == 0 })
 	}
 	prefixes = slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return !containsPrefix(specific, prefix) })
+	prefixes = appendMissing(kept, prefixes...)
 	if err := addLANRules(s.options.Interface, prefixes); err != nil {
 		return err
 	}

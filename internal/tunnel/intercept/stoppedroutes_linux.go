@@ -37,11 +37,7 @@ func (s *fallbackServer) reconcileStoppedRoutes() error {
 	if slices.SortFunc(blocked, netip.Prefix.Compare); !slices.Equal(routes, blocked) {
 		err = errors.Join(err, reconcileRoutes(routingTable, options.Interface, 0, routes))
 	}
-	// The state of an older release lacks the LANs that its tunnel has guarded.
-	if s.routing != nil && s.routing.Subnets != nil {
-		err = errors.Join(err, s.system.GuardLANs(listCoveredLANs(subnets, localSubnets)))
-	}
-	return err
+	return errors.Join(err, s.system.addLANGuards(listCoveredLANs(subnets, localSubnets)))
 }
 
 // listNAT64Prefixes takes the newly reported prefixes, and requests a discovery on a new network.

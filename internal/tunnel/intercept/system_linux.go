@@ -199,7 +199,7 @@ func (s *linuxSystem) ListLocalSubnets() ([]netip.Prefix, error) {
 }
 
 func (s *linuxSystem) ListRoutes() ([]netip.Prefix, error) {
-	return listBlockedPrefixes(s.options.Interface)
+	return listBlockedPrefixes(routingTable, s.options.Interface)
 }
 
 func (s *linuxSystem) ListAllRoutes() []netip.Prefix {
