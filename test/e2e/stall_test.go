@@ -50,9 +50,14 @@ func isProbeLate(now clock.Instant) bool {
 
 // hasMachineStalled reports whether a stall can explain a refusal of a command that began at startedAt.
 func hasMachineStalled(startedAt clock.Instant) bool {
+	return hasStalledSince(startedAt.Add(-stallAftermath))
+}
+
+// hasStalledSince reports whether a stall is in progress, or has ended after since.
+func hasStalledSince(since clock.Instant) bool {
 	if isProbeLate(clock.ReadProcessClock()) {
 		return true
 	}
 	lastStall := clock.Instant(stalledAt.Load())
-	return lastStall != 0 && startedAt.Sub(lastStall) < stallAftermath
+	return lastStall != 0 && lastStall > since
 }

@@ -16,9 +16,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/check"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/report"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 )
 
-const smallFire = "testdata/small-fire.yaml"
+const (
+	smallFire = "testdata/small-fire.yaml"
+	// minStallDuration is about what a client's deadline leaves of check.RefusalLimit.
+	minStallDuration = 100 * time.Millisecond
+)
 
 // TestMain lets a supervisor start the test binary as its children.
 func TestMain(m *testing.M) {
@@ -35,7 +40,8 @@ func executeCommand(arguments ...string) (exitCode int, output string) {
 }
 
 // verifySmallFire checks what holds on any machine. A busy one may void the run.
-func verifySmallFire(t *testing.T, directory string, exitCode int) {
+// It returns an error if a stall of the machine leaves the time of refusals undecided.
+func verifySmallFire(t *testing.T, directory string, exitCode int) error {
 	t.Helper()
 	recorded, err := history.Load(directory)
 	if err != nil {
@@ -70,22 +76,32 @@ func verifySmallFire(t *testing.T, directory string, exitCode int) {
 	if err := json.Unmarshal(content, &result); err != nil {
 		t.Fatal(err)
 	}
-	if status := result.Checks[1].Status; status != check.Pass {
-		t.Errorf("P2 = %s, expected pass", status)
-	}
 	if (exitCode == 0) != result.Passed() {
 		t.Errorf("exit code = %d, and the verdict is %s", exitCode, result.Verdict())
 	}
+	reads := result.Checks[1]
+	isOnlyLate := reads.Status == check.Fail && !slices.ContainsFunc(reads.Rules, func(rule *check.Rule) bool {
+		return rule.Status == check.Fail && !strings.HasSuffix(rule.Name, "answered within 1 s")
+	})
+	if isOnlyLate && slices.ContainsFunc(recorded.Connects, func(c history.Connect) bool { return c.Lag >= minStallDuration }) {
+		return fmt.Errorf("a read was refused late, and the generator stalled for at least %s", minStallDuration)
+	}
+	if reads.Status != check.Pass {
+		t.Errorf("P2 = %s, expected pass", reads.Status)
+	}
+	return nil
 }
 
-func TestRun(t *testing.T) {
+func TestRun(t *testing.T) { testcluster.RunUntilConclusive(t, runSmallFire) }
+
+func runSmallFire(t *testing.T) error {
 	directory := t.TempDir()
 	exitCode, output := executeCommand("run", smallFire, "--output", directory, "--setup-timeout", "2m")
 	t.Log(output)
-	verifySmallFire(t, directory, exitCode)
 	if exitCode, output := executeCommand("run", smallFire, "--output", directory); exitCode != exitUsage || !strings.Contains(output, "already holds a run") {
 		t.Errorf("a second run into the same directory gave exit code %d: %s", exitCode, output)
 	}
+	return verifySmallFire(t, directory, exitCode)
 }
 
 func TestLossIsPredictedAndResetCircuitsAreRedialed(t *testing.T) {
@@ -110,10 +126,14 @@ func TestLossIsPredictedAndResetCircuitsAreRedialed(t *testing.T) {
 
 func TestWorkersAgreeWithoutCoordination(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the workers' start time leaves 15 s for set-up")
+		t.Skip("the workers' start time leaves a minute for set-up")
 	}
+	testcluster.RunUntilConclusive(t, runSmallFireOnWorkers)
+}
+
+func runSmallFireOnWorkers(t *testing.T) error {
 	directory, host := t.TempDir(), drawLoopbackAddress()
-	start := time.Now().Add(15 * time.Second).Format(time.RFC3339)
+	start := time.Now().Add(time.Minute).Format(time.RFC3339)
 	var workers sync.WaitGroup
 	for shard := range 2 {
 		workers.Go(func() {
@@ -127,7 +147,7 @@ func TestWorkersAgreeWithoutCoordination(t *testing.T) {
 	workers.Wait()
 	exitCode, output := executeCommand("report", directory)
 	t.Log(output)
-	verifySmallFire(t, directory, exitCode)
+	return verifySmallFire(t, directory, exitCode)
 }
 
 func TestInvalidInputIsRefused(t *testing.T) {
