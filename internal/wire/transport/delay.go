@@ -47,6 +47,18 @@ func toMicroseconds(instant clock.Instant) uint32 {
 // queueDelays holds the time that a probe and its answer spent in queues.
 type queueDelays struct{ forward, reverse time.Duration }
 
+func (d queueDelays) sum() time.Duration { return d.forward + d.reverse }
+
+// limitTo returns the lesser delay of each direction.
+func (d queueDelays) limitTo(other queueDelays) queueDelays {
+	return queueDelays{forward: min(d.forward, other.forward), reverse: min(d.reverse, other.reverse)}
+}
+
+// subtract returns what remains of each direction's delay without other.
+func (d queueDelays) subtract(other queueDelays) queueDelays {
+	return queueDelays{forward: max(0, d.forward-other.forward), reverse: max(0, d.reverse-other.reverse)}
+}
+
 // kernelState is the kernel's view of a TCP connection's sending side.
 type kernelState struct {
 	retransmissionCount uint32
@@ -83,7 +95,7 @@ func (m *delayMeter) measure(sample *delaySample) queueDelays {
 	}
 	m.baseTransitUs = transitUs - uint32(forward.Microseconds())
 	m.latency.Observe(roundTrip)
-	return queueDelays{forward: max(0, forward-sample.lateness.forward), reverse: max(0, total-forward-sample.lateness.reverse)}
+	return queueDelays{forward: forward, reverse: total - forward}.subtract(sample.lateness)
 }
 
 // excludeRecovery returns delays without the wait for TCP's retransmissions, which is no queue.

@@ -23,8 +23,8 @@ type limitDrain struct {
 	// size replaces the limit from startedAt to endsAt. The drain lasts until a probe from after endsAt is answered.
 	size              int
 	startedAt, endsAt clock.Instant
-	// roundTrip is the mean one at startedAt.
-	roundTrip time.Duration
+	// roundTrip is the mean one at startedAt, and lastingDelay the sum of inFlightLimit.lasting then.
+	roundTrip, lastingDelay time.Duration
 	// sum adds up the delays of the sampleCount probes that were sent in that time.
 	sum         queueDelays
 	sampleCount int
@@ -32,12 +32,13 @@ type limitDrain struct {
 
 func (l *inFlightLimit) startDrain(sample *delaySample) {
 	roundTrip := l.latency.Smoothed()
-	emptySize := scaleSize(sample.inFlight, l.baseRoundTrip, sample.roundTrip())
+	emptySize := scaleSize(sample.inFlight, l.computeEmptyRoundTrip(), sample.roundTrip())
 	l.drain = limitDrain{
-		size:      max(emptySize*3/4, l.size/8, minLimit),
-		startedAt: sample.answeredAt,
-		endsAt:    sample.answeredAt.Add(max(roundTrip, minDrainDuration)),
-		roundTrip: roundTrip,
+		size:         max(emptySize*3/4, l.size/8, minLimit),
+		startedAt:    sample.answeredAt,
+		endsAt:       sample.answeredAt.Add(max(roundTrip, minDrainDuration)),
+		roundTrip:    roundTrip,
+		lastingDelay: l.lasting.sum(),
 	}
 }
 
@@ -60,7 +61,11 @@ func (l *inFlightLimit) advanceDrain(sample *delaySample, delays queueDelays) {
 		l.size = max(scaleSize(l.size, allowed, drain.roundTrip), l.size/4, minLimit)
 		l.clearRounds = 0
 	}
-	*drain = limitDrain{}
+	// A lasting delay that falls with the limit has been this hop's own, and so may the rest of it be.
+	hasFallen := l.lasting.sum() > 0 && l.lasting.sum() < drain.lastingDelay*7/8
+	if *drain = (limitDrain{}); hasFallen {
+		l.startDrain(sample)
+	}
 }
 
 // blendDelays moves an estimate toward a measurement, and faster down than up.
@@ -84,7 +89,7 @@ func (l *inFlightLimit) checkDrainSchedule(sample *delaySample) (shouldDrain boo
 	switch {
 	case l.size < l.peakSize*2/3 || roundTrip > l.computeAllowedRoundTrip() && sample.answeredAt >= l.lossyUntil:
 		// The queue may be a new foreign one.
-	case l.foreign.forward+l.foreign.reverse > l.computeTargetDelay():
+	case l.foreign.sum()+l.lasting.sum() > l.computeTargetDelay():
 		period *= foreignDrainPeriods
 	default:
 		period *= routineDrainPeriods

@@ -52,6 +52,7 @@ type inFlightLimit struct {
 	// foreign is the queue that the last drains did not remove. Other traffic
 	// causes it, so a lower limit would only cede the line to that traffic.
 	foreign queueDelays
+	lasting lastingDelay
 
 	// lastIdentity sent the last frame. sharedUntil is sharedDuration after two identities have sent in turn.
 	lastIdentity ids.Identity
@@ -63,6 +64,8 @@ type inFlightLimit struct {
 	isRoundClear bool
 	// clearRounds counts the consecutive rounds without a queue of this hop's own, up to doublingRounds.
 	clearRounds int
+	// undelayedClearRounds is clearRounds at the last sample without a delay that may turn out to be a lasting one.
+	undelayedClearRounds int
 	// saturatedRounds counts down from saturationRounds.
 	saturatedRounds int
 
@@ -84,7 +87,7 @@ type limitReduction struct {
 
 // newInFlightLimit takes the round trip of the handshake, or 0.
 func newInFlightLimit(roundTrip time.Duration) inFlightLimit {
-	return inFlightLimit{delayMeter: delayMeter{baseRoundTrip: roundTrip}, size: initialLimit, clearRounds: doublingRounds}
+	return inFlightLimit{delayMeter: delayMeter{baseRoundTrip: roundTrip}, size: initialLimit, clearRounds: doublingRounds, undelayedClearRounds: doublingRounds}
 }
 
 // get returns the limit. isBulk selects the one for the data class, except its sparse frames.
@@ -109,13 +112,18 @@ func (l *inFlightLimit) recordIdentity(now clock.Instant, identity ids.Identity)
 
 func (l *inFlightLimit) isSaturated() bool { return l.saturatedRounds > 0 }
 
+// computeEmptyRoundTrip returns the round trip with no queue.
+func (l *inFlightLimit) computeEmptyRoundTrip() time.Duration {
+	return l.baseRoundTrip + l.lasting.sum()
+}
+
 func (l *inFlightLimit) computeTargetDelay() time.Duration {
-	return max(minTargetDelay, l.baseRoundTrip/8)
+	return max(minTargetDelay, l.computeEmptyRoundTrip()/8)
 }
 
 // computeAllowedRoundTrip returns the round trip with both directions' queues at their targets.
 func (l *inFlightLimit) computeAllowedRoundTrip() time.Duration {
-	return l.baseRoundTrip + 2*(l.computeTargetDelay()+l.foreign.forward+l.foreign.reverse)
+	return l.computeEmptyRoundTrip() + 2*(l.computeTargetDelay()+l.foreign.forward+l.foreign.reverse)
 }
 
 // computeCeiling bounds the limit. On a fast hop the queue is the peer's backlog of work, and the target
@@ -124,19 +132,21 @@ func (l *inFlightLimit) computeCeiling(sample *delaySample) int {
 	if sample.answeredAt >= l.sharedUntil {
 		return maxLimit
 	}
-	lateSize := (sample.lateness.forward + sample.lateness.reverse).Microseconds() * lateBytesPerMicrosecond
+	lateSize := (sample.lateness.sum() + l.lasting.sum()).Microseconds() * lateBytesPerMicrosecond
 	return int(min(sharedQueueSize+lateSize+l.baseRoundTrip.Microseconds()*sharedBytesPerMicrosecond, maxLimit))
 }
 
 // observe adjusts the limit. readKernel returns false where the kernel's state is not available.
 func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelState, bool)) {
 	delays := l.measure(sample)
-	target := l.computeTargetDelay()
-	if delays.forward+delays.reverse > target/4 {
+	if delays.sum() > l.computeTargetDelay()/4 {
 		if kernel, isAvailable := readKernel(); isAvailable {
 			delays = l.excludeRecovery(delays, sample, kernel, l.size)
 		}
 	}
+
+	delays = l.excludeLastingDelay(sample, delays)
+	target := l.computeTargetDelay()
 
 	// Against foreign traffic, the hop may add as much queue again.
 	allowedDelay := max(target, l.foreign.forward)
@@ -164,6 +174,18 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 	}
 }
 
+// excludeLastingDelay also undoes what the samples have begun that took a new lasting delay for a queue.
+func (l *inFlightLimit) excludeLastingDelay(sample *delaySample, delays queueDelays) queueDelays {
+	if l.lasting.observe(sample, delays, l.foreign.sum(), l.isSaturated()) {
+		l.clearRounds = max(l.clearRounds, l.undelayedClearRounds)
+		l.reduction, l.drain = limitReduction{}, limitDrain{}
+	}
+	if delays = delays.subtract(l.lasting.queueDelays); delays.sum() < minLastingDelay {
+		l.undelayedClearRounds = l.clearRounds
+	}
+	return delays
+}
+
 // advanceRound counts the rounds without a queue, which set the pace of growth.
 func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool) {
 	l.isRoundClear = l.isRoundClear || isClear
@@ -187,6 +209,9 @@ func (l *inFlightLimit) advanceReduction(sample *delaySample, excessDelay time.D
 	reduction := &l.reduction
 	if excessDelay <= 0 {
 		l.provenSize = max(l.provenSize, sample.inFlight)
+	}
+	// A lasting delay that has fallen may rise again. Only a drain tells that from a queue.
+	if excessDelay <= l.lasting.computeRange(sample.answeredAt) {
 		*reduction = limitReduction{}
 		return
 	}
@@ -198,7 +223,7 @@ func (l *inFlightLimit) advanceReduction(sample *delaySample, excessDelay time.D
 	reduction.maxSize = max(reduction.maxSize, size)
 	reduction.sampleCount++
 	hasEnoughSamples := reduction.sampleCount >= minReductionSamples || reduction.isSevere
-	isPersistent := hasEnoughSamples && sample.answeredAt.Sub(reduction.startedAt) >= max(minReductionDuration, l.baseRoundTrip)
+	isPersistent := hasEnoughSamples && sample.answeredAt.Sub(reduction.startedAt) >= max(minReductionDuration, l.computeEmptyRoundTrip())
 	// The initial limit is a guess, which one sample can refute.
 	isRefuted := reduction.isSevere && l.provenSize < initialBulkLimit
 	if !isPersistent && !isRefuted {

@@ -118,7 +118,7 @@ func (l *lineLoad) measure(warmUp, duration time.Duration) (goodput float64, que
 		l.t.Fatal("no frame of the sparse flow arrived")
 	}
 	slices.Sort(l.delays)
-	return float64(l.receivedSize.Load()) * 8 / duration.Seconds(), l.delays[len(l.delays)/2] - l.line.forward.delay
+	return float64(l.receivedSize.Load()) * 8 / duration.Seconds(), l.delays[len(l.delays)/2] - l.line.forward.getDelay()
 }
 
 func (l *lineLoad) check(warmUp, duration time.Duration, minGoodput float64, maxDelay time.Duration) {

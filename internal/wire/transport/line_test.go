@@ -16,6 +16,8 @@ import (
 const (
 	packetSize     = 1448
 	packetOverhead = 52
+	// retransmissionTimeout is Linux's default minimum.
+	retransmissionTimeout = 200 * time.Millisecond
 )
 
 // runVirtual runs test in virtual time, on a process clock that is positive.
@@ -38,6 +40,9 @@ type bottleneck struct {
 	stalls                     *rand.Rand
 	stallStart, stallEnd       time.Time
 	meanRunTime, meanStallTime time.Duration
+	// losses, if set, draws the lossShare of the packets that arrive one retransmissionTimeout late, and hold back those behind them.
+	losses    *rand.Rand
+	lossShare float64
 }
 
 // schedule returns when a packet of size bytes that is sent now arrives.
@@ -49,6 +54,9 @@ func (b *bottleneck) schedule(size int) time.Time {
 	}
 	b.freeAt = b.freeAt.Add(time.Duration(float64(size+packetOverhead) * 8 / b.bitsPerSecond * float64(time.Second)))
 	arrivesAt := b.freeAt.Add(b.delay)
+	for b.losses != nil && b.losses.Float64() < b.lossShare {
+		arrivesAt = arrivesAt.Add(retransmissionTimeout + 2*b.delay)
+	}
 	for b.stalls != nil && !arrivesAt.Before(b.stallEnd) {
 		b.stallStart = b.stallEnd.Add(time.Duration(b.stalls.ExpFloat64() * float64(b.meanRunTime)))
 		b.stallEnd = b.stallStart.Add(time.Duration(b.stalls.ExpFloat64() * float64(b.meanStallTime)))
@@ -64,6 +72,18 @@ func (b *bottleneck) set(bitsPerSecond float64, delay time.Duration) {
 	defer b.mutex.Unlock()
 	b.bitsPerSecond = bitsPerSecond
 	b.delay = delay
+}
+
+func (b *bottleneck) getDelay() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.delay
+}
+
+func (b *bottleneck) losePackets(share float64, random *rand.Rand) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.lossShare, b.losses = share, random
 }
 
 type line struct{ forward, reverse bottleneck }
