@@ -11,6 +11,15 @@ The step is no command of the store, so it is recorded before and after. A delet
 
 **Rejected.** Dating the block again from the boot clock fails after a reboot and for copies. Dating it by the wall clock lets one wrong clock block a name for years.
 
-**Still open.** Steps before revision 4, and the block of a controller that has been removed since, whose proof has only a time.
-
 **Test.** `TestStepOfClusterTimeLetsNoEarlierDeletionVoidABlock`.
+
+## The same with a removed or a paused controller
+
+**Cause.** The proof that vouches for a removed controller's block was compared without the steps. A controller whose virtual machine had been paused, with no witness, dated its block too early.
+
+**Fix.** Both comparisons now share one function. The block's index is not signed by its actor, but a false one errs only toward denial.
+A controller remembers the monotonic time of each block of a name that it makes, and dates the block again once cluster time shows that its own was behind.
+
+**Still open.** Steps before revision 4, and a paused controller that also restarts before it learns the time.
+
+**Tests.** `TestStepOfClusterTimeVoidsNoBlockOfARemovedController`, `TestPauseOfAControllerLetsNoEarlierDeletionVoidItsBlock`.

@@ -55,6 +55,8 @@ type Manager struct {
 	synchronizations singleflight.Group
 	// withheld has as keys the blocks whose first commit has run for less than reconcileInterval. See withholdBlocks.
 	withheld sync.Map
+	// decisionInstants maps the blockKey of each pending block of a name that this process has made to its clock.Instant. See correctDate.
+	decisionInstants sync.Map
 }
 
 // Load reads the blocks that the data directory holds.
@@ -149,7 +151,7 @@ func (m *Manager) reconcile(ctx context.Context) {
 func (m *Manager) refreshBlocks() {
 	snapshot := m.options.Store.Current()
 	for _, block := range m.pending.listBlocks() {
-		dated := m.dateBlock(block)
+		dated := m.correctDate(m.dateBlock(block))
 		hasLostSigner := snapshot.Index() >= block.Index && snapshot.Controller(ids.Controller(block.SignerId)) == nil
 		switch settlement := m.settle(dated); {
 		case settlement == Refused:
@@ -160,6 +162,11 @@ func (m *Manager) refreshBlocks() {
 			m.pending.replaceBlock(block, dated)
 		case hasLostSigner && block.SignerId != m.options.Credentials.ID:
 			m.pending.replaceBlock(block, signBlock(m.options.Credentials, block))
+		}
+	}
+	for key := range m.decisionInstants.Range {
+		if m.pending.findBlock(key.(blockKey)) == nil {
+			m.decisionInstants.Delete(key)
 		}
 	}
 	// At the limit, the block of the name is still committed.

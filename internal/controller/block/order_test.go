@@ -163,3 +163,22 @@ func TestStepOfClusterTimeLetsNoEarlierDeletionVoidABlock(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseOfAControllerLetsNoEarlierDeletionVoidItsBlock(t *testing.T) {
+	const missedTime = 5 * time.Minute
+	for deletionLead, expected := range map[time.Duration]bool{-time.Minute: true, time.Minute: false} {
+		paused, majority := newActivatedReplicas(t)
+		paused.options.Clock = new(manualClock)
+		paused.block("admin", "scanner")
+		trueTime := paused.status.ClusterTime.Add(missedTime)
+		for _, r := range []*replica{majority, paused} {
+			r.status.ClusterTime = trueTime.Add(deletionLead)
+			r.apply(newDelete("scanner"))
+			r.apply(store.Put(&apiv1.Identity{Name: "scanner"}))
+		}
+		paused.status.ClusterTime = trueTime
+		if paused.regainQuorum(); paused.findIdentity("scanner").Blocked != expected {
+			t.Errorf("deletion_lead=%s: blocked=%t, expected %t", deletionLead, !expected, expected)
+		}
+	}
+}

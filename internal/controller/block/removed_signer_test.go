@@ -58,6 +58,31 @@ func TestOnlyTheActorVouchesForTheBlockOfARemovedController(t *testing.T) {
 	}
 }
 
+func TestStepOfClusterTimeVoidsNoBlockOfARemovedController(t *testing.T) {
+	const stepSize = time.Hour
+	for deletionLead, expected := range map[time.Duration]Settlement{-time.Minute: Pending, time.Minute: Refused} {
+		removed, majority := newActivatedReplicas(t)
+		key := pki.GenerateKey()
+		for _, r := range []*replica{removed, majority} {
+			r.apply(store.Put(&apiv1.Identity{Name: "admin", PublicKey: key[32:]}))
+		}
+		actor := &apiv1.Actor{Id: uint32(removed.findIdentity("admin").ID), Key: key[32:]}
+		request := &apiv1.BlockRequest{Proof: token.SignBlockRequest(key, "test", "scanner", 7, removed.status.ClusterTime), OperationId: 7}
+		if _, err := removed.Block(t.Context(), actor, request, removed.findIdentity("scanner")); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			majority.apply(&apiv1.Transaction{TimeStep: &apiv1.TimeStep{Id: 1, SizeMs: stepSize.Milliseconds()}})
+		}
+		majority.status.ClusterTime = removed.status.ClusterTime.Add(stepSize + deletionLead)
+		majority.apply(newDelete("scanner"))
+		majority.apply(store.Put(&apiv1.Identity{Name: "scanner"}))
+		majority.apply(&apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: "c1"}}})
+		blocks := removed.ListSigned()
+		majority.expectSettlement(deletionLead.String(), blocks[slices.IndexFunc(blocks, isByName)], expected)
+	}
+}
+
 func TestUndatedBlockKeepsItsTimeOutsideTheFileOfEarlierReleases(t *testing.T) {
 	rebooted, _ := newReplicas(t)
 	rebooted.options.Clock, rebooted.status.ClusterTime = &rebootingClock{bootID: "first"}, time.Time{}.Add(-time.Second)

@@ -29,6 +29,7 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.
 	if request.OperationId == 0 && !request.Prepare && request.DecidedMs == 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "operation_id is required: send a random nonzero number, and the same in each retry of this block")
 	}
+	decidedAt := m.options.Clock.Now()
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
 	decidedMs, isConfirmed := selectDecisionTime(snapshot, target.ID, status), request.IdentityId != 0
 	if decidedMs != 0 && !isConfirmed && !status.Quorum {
@@ -41,6 +42,7 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.
 		if err := checkPreparedTime(snapshot, target, status, request.DecidedMs); err != nil {
 			return nil, err
 		}
+		decidedAt = decidedAt.Add(time.Duration(min(request.DecidedMs-decidedMs, 0)) * time.Millisecond)
 		decidedMs = min(decidedMs, request.DecidedMs)
 	}
 	blockID := selectBlockID(snapshot, request)
@@ -106,6 +108,7 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.
 				return nil, err
 			}
 		}
+		m.recordDecisions(blocks, decidedAt)
 		savedByController = m.exchangeBlocks(ctx, blocks)
 	}
 	savedByController[m.options.Credentials.Name] = response.Committed || m.pending.waitUntilSaved()

@@ -50,7 +50,7 @@ func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 	}
 	isDated := block.DecidedMs != 0
 	switch {
-	case isDated && isByName(block) && snapshot.FindDeletionTime(block.Identity) >= block.DecidedMs+snapshot.SumTimeStepsAfter(block.Index):
+	case isDated && isByName(block) && isDeletedSince(snapshot, block.Identity, block.DecidedMs, block.Index):
 		return Refused
 	case snapshot.Index() < block.Index:
 		return Pending
@@ -61,6 +61,11 @@ func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 		return Pending
 	}
 	return Refused
+}
+
+// isDeletedSince reports whether an identity with name was deleted after timeMs, which a controller at index has read.
+func isDeletedSince(snapshot *store.Snapshot, name string, timeMs int64, index uint64) bool {
+	return snapshot.FindDeletionTime(name) >= timeMs+snapshot.SumTimeStepsAfter(index)
 }
 
 // findOutcome returns Committed or Lifted if the log has that outcome of block for identity, and otherwise Pending.

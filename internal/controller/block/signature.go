@@ -57,7 +57,8 @@ func (m *Manager) isProvenByActor(snapshot *store.Snapshot, block *apiv1.Pending
 	// The caller judges a proven ID. Any other could be a new one for a lifted block.
 	hasProvenID := block.BlockId != 0 && token.VerifyBlockID(block.Actor.GetKey(), m.options.Credentials.ClusterID, proof, block.BlockId)
 	isLifted := func(identity store.Identity) bool { return !hasProvenID && identity.UnblockedMs >= proof.TimeMs }
-	if !slices.ContainsFunc(covered, isTarget) || slices.ContainsFunc(covered, isLifted) || snapshot.FindDeletionTime(proof.Identity) >= proof.TimeMs {
+	// A false index extends the proof by no more than the steps of cluster time, and only toward denial.
+	if !slices.ContainsFunc(covered, isTarget) || slices.ContainsFunc(covered, isLifted) || isDeletedSince(snapshot, proof.Identity, proof.TimeMs, block.Index) {
 		return false
 	}
 	return snapshot.ResolveRecordedPermission(block.Actor) >= store.PermissionSupport &&

@@ -3,6 +3,7 @@ package block
 import (
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -45,6 +46,33 @@ func (m *Manager) dateBlock(block *apiv1.PendingBlock) *apiv1.PendingBlock {
 	now.TimeMs -= m.measureAge(block)
 	dated.DecidedAt = now
 	return dated
+}
+
+// recordDecisions keeps decidedAt for correctDate. The blocks are pending.
+func (m *Manager) recordDecisions(blocks []*apiv1.PendingBlock, decidedAt clock.Instant) {
+	for _, block := range blocks {
+		if isByName(block) && block.BlockId != 0 && block.DecidedMs != 0 {
+			m.decisionInstants.Store(newBlockKey(block), decidedAt)
+		}
+	}
+}
+
+// correctDate returns block with a later date if cluster time has since shown that this controller's was behind at the decision,
+// as after a pause of its virtual machine. A deletion that preceded the decision would otherwise void the block.
+func (m *Manager) correctDate(block *apiv1.PendingBlock) *apiv1.PendingBlock {
+	decidedAt, isRecorded := m.decisionInstants.Load(newBlockKey(block))
+	now := m.options.ReadStatus().ClusterTime
+	if !isRecorded || now.IsZero() {
+		return block
+	}
+	age := m.options.Clock.Now().Sub(decidedAt.(clock.Instant))
+	decidedMs := now.Add(-age).UnixMilli() - m.options.Store.Current().SumTimeStepsAfter(block.Index)
+	if decidedMs <= block.DecidedMs {
+		return block
+	}
+	corrected := block.CloneVT()
+	corrected.DecidedMs = decidedMs + boundClockLag(m.options.Store.Current(), age)
+	return signBlock(m.options.Credentials, corrected)
 }
 
 // exportBlocks returns blocks in the form that a peer receives.
