@@ -29,7 +29,11 @@ const (
 // GetStatus returns the view of the best-informed reachable controller. Each
 // member that answered is described by its own report.
 func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
-	views, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ClusterStatus, error) {
+	return gatherStatus(ctx, c.pool)
+}
+
+func gatherStatus(ctx context.Context, controllers *pool) (*apiv1.ClusterStatus, error) {
+	views, err := gatherResponses(ctx, controllers, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ClusterStatus, error) {
 		return e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
 	})
 	if err != nil {
@@ -132,16 +136,30 @@ func (c *Client) TransferLeader(ctx context.Context, target string) (*apiv1.Tran
 
 // WaitForRemoval returns once Raft has removed the controller that was deleted at index.
 func (c *Client) WaitForRemoval(ctx context.Context, name string, index uint64) error {
+	controllers := c.pool
 	for deadline := time.Now().Add(removalTimeout); ; time.Sleep(removalPollInterval) {
-		status, err := c.GetStatus(ctx)
+		status, err := gatherStatus(ctx, controllers)
 		if err == nil && status.Index >= index && !findMember(status, name).GetRemovalPending() {
 			return nil
+		}
+		// Raft sends a removed member nothing, so that member may never learn of its removal.
+		if err == nil && status.Controller == name && controllers == c.pool {
+			controllers = c.buildMemberPool(status)
 		}
 		if time.Now().After(deadline) || ctx.Err() != nil {
 			return apierror.New(apierror.OutcomeUnknown, "controller %q was deleted at index=%d, but may still vote and receive the log; "+
 				"it leaves once a majority of the other voters is reachable, which `cluster status` shows", name, index)
 		}
 	}
+}
+
+// buildMemberPool returns a pool with the addresses of the members in status.
+func (c *Client) buildMemberPool(status *apiv1.ClusterStatus) *pool {
+	var endpoints []*endpoint
+	for _, member := range status.Members {
+		endpoints = append(endpoints, c.addEndpoint(member.Address))
+	}
+	return newPool(endpoints)
 }
 
 // StepTime moves cluster time forward to the controllers' wall clocks, which this machine's must confirm.
