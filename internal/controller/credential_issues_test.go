@@ -3,7 +3,6 @@ package controller_test
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
@@ -68,22 +67,6 @@ func TestKnownIssueRestoreOfRemovedControllersLocksOut(t *testing.T) {
 	restore()
 	_, err := c.connect(device).RefreshDirectory(t.Context())
 	expectCredentialFailure(t, err != nil, "a device that saw all of a backup's controllers removed refuses the restored cluster")
-}
-
-// See journal/bugs/open-revocation-silenced-survivor.md.
-func TestKnownIssueSurvivorThatMissedARevocationIssuesNoSession(t *testing.T) {
-	c := startCluster(t, 5)
-	c.loginAt(4)
-	c.StopControllers(4)
-	unusable := &apiv1.SigningKey{Id: 100, PublicKey: pki.GenerateKey().Public().(ed25519.PublicKey)}
-	revocation := &apiv1.SetSigningKeys{Controller: "c5", Keys: []*apiv1.SigningKey{unusable}}
-	c.ApplyTransaction(&apiv1.Transaction{Updates: []*apiv1.Update{{Body: &apiv1.Update_SetSigningKeys{SetSigningKeys: revocation}}}})
-	c.loseQuorum(0, 1, 2)
-	c.StartController(4, controller.Options{})
-	c.waitForReplication()
-	c.WaitUntil("the survivor is ready", func() bool { return c.Controllers[4].Lease().Ready })
-	_, err := c.connect(c.Plan.Admin, 4).Login(t.Context(), "")
-	expectCredentialFailure(t, err != nil, "a controller needs quorum to replace its revoked signing key")
 }
 
 // See journal/bugs/empty-disk-trusted-removed-controller.md.

@@ -51,6 +51,7 @@ func (c *Controller) runMaintenance() {
 			continue
 		}
 		c.savePeerAddresses()
+		c.saveRevokedIssuers()
 		c.activateRevision()
 		transactions := []*apiv1.Transaction{c.buildRotationUpdate(), c.buildAddressUpdate(), c.gateway.Load().BuildRecordBatch(maxRecordBatchSize), roleChanges}
 		if round%neighborRoundCount == 0 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
@@ -36,6 +37,17 @@ func (c *Controller) savePeerAddresses() {
 			isOutdated = isOutdated || member.Id != saved.ID && !slices.Contains(saved.Controllers, member.Address)
 		}
 		saved.Controllers = addresses
+		return isOutdated
+	})
+}
+
+// saveRevokedIssuers lets a start with an empty data directory refuse the removed controllers.
+func (c *Controller) saveRevokedIssuers() {
+	snapshot := c.store.Current()
+	revoked, epoch := snapshot.Settings().GetRevokedIssuers(), consensus.GetEpochNumber(snapshot.Index())
+	c.updateSavedCredentials(func(saved *pki.Credentials) bool {
+		isOutdated := !equalDER(saved.RevokedIssuers, revoked) || len(revoked) > 0 && saved.RevocationEpoch != epoch
+		saved.RevokedIssuers, saved.RevocationEpoch = revoked, epoch
 		return isOutdated
 	})
 }

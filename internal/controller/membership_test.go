@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,13 +135,35 @@ func TestRepeatedRemovalReturnsTheFirstResult(t *testing.T) {
 	}
 }
 
+// makeCredentialsUnwritable puts a directory at the path of the credentials file, because no permission stops root, which may run this test.
+func (c *testCluster) makeCredentialsUnwritable(index int) (path string) {
+	path = c.LoadConfig(index).CredentialsFile
+	c.WaitUntil("the first membership is recorded", func() bool { return must(pki.LoadCredentials(path)).RaftMembership.Index > 0 })
+	requireCode(c, "move the credentials", os.Rename(path, path+".moved"), 0)
+	requireCode(c, "make the credentials unwritable", os.Mkdir(path, 0o700), 0)
+	return path
+}
+
+func TestClusterGrowsOnlyIfAControllerCanRecordThat(t *testing.T) {
+	c, outputDirectory := startCluster(t, 2), t.TempDir()
+	paths := []string{c.makeCredentialsUnwritable(0), c.makeCredentialsUnwritable(1)}
+	addController := func(ctx context.Context) (bootstrap.ControllerFiles, error) {
+		return bootstrap.AddController(ctx, c.Admin, c.Files.RootKeyFile, c.DescribeMember(2), outputDirectory)
+	}
+	c.WaitUntil("the addition is refused", func() bool {
+		_, err := addController(t.Context())
+		if err == nil {
+			t.Fatal("the controller was added")
+		}
+		return strings.Contains(err.Error(), "credentials file")
+	})
+	requireCode(t, "make one file writable", os.Remove(paths[1]), 0)
+	testcluster.RetryTransient(c, addController)
+}
+
 func TestClusterOfOneGrowsOnlyIfItCanRecordThat(t *testing.T) {
 	c, outputDirectory := startCluster(t, 1), t.TempDir()
-	path := c.LoadConfig(0).CredentialsFile
-	c.WaitUntil("the first membership is recorded", func() bool { return must(pki.LoadCredentials(path)).RaftMembership.Index > 0 })
-	// No permission stops root, which may run this test.
-	requireCode(t, "move the credentials", os.Rename(path, path+".moved"), 0)
-	requireCode(t, "make the credentials unwritable", os.Mkdir(path, 0o700), 0)
+	path := c.makeCredentialsUnwritable(0)
 	c.WaitUntil("the addition is refused", func() bool {
 		_, err := bootstrap.AddController(t.Context(), c.Admin, c.Files.RootKeyFile, c.DescribeMember(1), outputDirectory)
 		if err == nil {
@@ -171,4 +194,11 @@ func TestOnlyControllerOfARegionIsReplacedAtItsAddress(t *testing.T) {
 		members := c.Controllers[3].Status().Members
 		return len(members) == 5 && members[4].Name == "c6" && members[4].Voter
 	})
+}
+
+func TestRemovalThroughTheRemovedControllerEnds(t *testing.T) {
+	c := startCluster(t, 3)
+	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c3")
+	c.WaitUntil("Raft has removed the controller", func() bool { return len(c.Controllers[0].Status().Members) == 2 })
+	requireCode(t, "wait for the removal", c.connect(c.Plan.Admin, 2).WaitForRemoval(t.Context(), "c3", c.Admin.Index()), 0)
 }

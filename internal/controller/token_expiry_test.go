@@ -2,12 +2,16 @@ package controller_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // rebootedClock is the system's clock in another boot, with an error in its wall clock.
@@ -51,5 +55,42 @@ func TestColdStartWithoutAWitnessEndsEarlierSessions(t *testing.T) {
 				testcluster.WaitUntil(t, "a new token is valid", func() bool { return c.verifyWithJWKS(later) == nil })
 			}
 		})
+	}
+}
+
+// steppingClock is the system's clock, with an error in its monotonic time.
+type steppingClock struct {
+	clock.System
+	offset atomic.Int64
+}
+
+func (c *steppingClock) Now() clock.Instant {
+	return c.System.Now().Add(time.Duration(c.offset.Load()))
+}
+
+func TestSurvivorThatMissedARevocationIssuesSessions(t *testing.T) {
+	c, requesterClock := newCluster(t, 5, bootstrap.Plan{}), new(steppingClock)
+	c.StartController(1, controller.Options{Clock: requesterClock})
+	c.StartControllers()
+	earlier := c.loginAt(4)
+	c.ApplyTransaction(store.BuildActivation())
+	index := c.PutObjects(&apiv1.Identity{Name: "scanner"}).Index
+	c.WaitUntil("the requester has a new status of the survivor", func() bool { return c.Controllers[1].Status().Members[4].Index >= index })
+	c.StopControllers(4)
+	c.WaitUntil("another controller leads", func() bool {
+		_, err := c.Admin.TransferLeader(t.Context(), "c1")
+		return err == nil
+	})
+	// The next renewal steps its cluster time back.
+	requesterClock.offset.Store(int64(time.Minute))
+	c.WaitUntil("the keys are revoked", func() bool { return c.verifyWithJWKS(earlier) != nil })
+	c.PutObjects(&apiv1.Identity{Name: "printer"})
+	c.loseQuorum(0, 1, 2)
+	c.StartController(4, controller.Options{})
+	c.waitForReplication()
+	session := c.loginAt(4)
+	c.StartControllers()
+	if err := c.verifyWithJWKS(session); err != nil {
+		t.Errorf("the survivor's session is invalid: %v", err)
 	}
 }

@@ -8,6 +8,16 @@
 
 **Fix:** An open revocation stops its member only while it can commit. Silence protected nothing, because the other survivors accept the same tokens. That of a cold start still does, because no other member serves then.
 
-**What remains:** Logins stop at that member for the 1 to 2 s until it forgets its leader. A peer that loses quorum between a committed revocation and its own new key issues no session until quorum returns. Avoiding that needs a next key in the store, and so a new revision.
+**What remains:** Logins stop at that member for the 1 to 2 s until it forgets its leader.
 
 **Tests:** `TestLossOfQuorumDuringARevocationStopsNoLogins`.
+
+## A survivor that had missed the revocation issued no session
+
+**Cause:** Only a controller can derive its keys, so the revocation gave each peer an unusable one, which it needed quorum to replace.
+
+**Fix:** Each controller announces its next eight public keys in its status, and its peers store them with their logs. The revocation commits those. A first guess was that this needs a new revision of the store, but only the proposer has to know the keys.
+
+**Cost:** About 280 bytes in each status between controllers. A controller of an earlier release announces nothing, and still gets an unusable key.
+
+**Test:** `TestSurvivorThatMissedARevocationIssuesSessions`.

@@ -16,8 +16,8 @@
 
 **Found by a tester (a model) in this fix:** A restarted, trusted voter and its standby each waited for the other, because the voter's renewal needs that standby. A sole voter that leads now counts as current. The removal of the last standby left one disk, and is refused.
 
-**What remains:** While every standby is down, no other controller can join. Letting that change commit alone would let an old copy of the voter, beside a returning standby, lose the new member's writes. A recovery on the voter loses nothing. Beside one-way links, its `OUTCOME_UNKNOWN` takes up to 1.3 s.
+**Found later:** [No controller could join while every standby was down](sole-voter-admitted-no-controller.md).
 
-**Cost:** A write at a sole voter waits for a standby's sync. If all standbys are lost for good, writes need a forced recovery.
+**Cost:** A write at a sole voter waits for a standby's sync. If every other controller is lost for good, writes need a forced recovery.
 
 **Tests:** `sole_voter_test.go` in the consensus simulation, and the checker "P1 second disk" of every seed.

@@ -10,6 +10,7 @@
 
 **Rejected:** A sole controller with a read-only file could wait for `trust-disk` at every start. It cannot tell a restart from a copy, so either that or the growth must pay, and restarts are more frequent.
 
-**What remains:** Copies of all members of a cluster of several, all with read-only files, can still form their old cluster.
+**A second fix, for clusters of several:** Copies of all members, all with read-only files, could still form their old cluster. Nothing that they hold differs from an honest restart, so again the growth pays: only a controller that can write its file accepts `cluster add`, and the command tries each.
+One record is enough, because a restart of all members needs a report from each. The cost is that a cluster whose files are all read-only cannot grow until one is writable.
 
-**Tests:** `TestLeaderWithFullCredentialsDiskReplacesAVoter`, `TestClusterOfOneGrowsOnlyIfItCanRecordThat`, `TestClusterOfOneReliesOnNoMemberThatItCannotRecord`.
+**Tests:** `TestLeaderWithFullCredentialsDiskReplacesAVoter`, `TestClusterOfOneGrowsOnlyIfItCanRecordThat`, `TestClusterGrowsOnlyIfAControllerCanRecordThat`, `TestClusterOfOneReliesOnNoMemberThatItCannotRecord`.

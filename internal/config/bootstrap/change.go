@@ -72,6 +72,7 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 		return ControllerFiles{}, err
 	}
 	credentials.Roots = pki.MergeDER(credentials.Roots, settings.Roots)
+	credentials.UpdateRevokedIssuers(status.ClusterEpoch, settings.RevokedIssuers)
 	for _, existing := range members {
 		credentials.MemberIssuers = append(credentials.MemberIssuers, existing.IssuerKey)
 	}

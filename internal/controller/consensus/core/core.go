@@ -126,7 +126,8 @@ type Core struct {
 	logCopy  logCopyState
 	recovery *recoveryState
 
-	tokenExpiry tokenExpiryState
+	tokenExpiry     tokenExpiryState
+	nextSigningKeys *peerv1.NextSigningKeys
 
 	// region is the last one that this controller had, also once it is deleted.
 	region       string
@@ -219,6 +220,7 @@ func (c *Core) Tick() {
 	c.observeMajority()
 	c.requestLogCopy()
 	c.checkSoleVoterLog()
+	c.recordLackOfSecondDisk()
 	c.tickTime()
 	c.checkMissedTime()
 	c.confirmMissedTime()

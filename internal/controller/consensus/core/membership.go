@@ -223,14 +223,15 @@ func (c *Core) reconcileMembers() {
 				return
 			}
 		case c.requestsNewRaftID(member):
-			c.findPeer(id).lostRaftID = member.RaftId
+			c.disk.metadata.ReplacedRaftId = member.RaftId
+			c.markMetadataDirty()
 			c.proposeMembership(raftpb.ConfChangeRemoveNode, member)
 			return
 		}
 	}
 	for _, controller := range c.served.Controllers {
 		id := ids.Controller(controller.Id)
-		if peer := c.findPeer(id); c.findMember(id) == nil && c.isReachable(peer) && peer.status.JoinToken != 0 {
+		if peer := c.findPeer(id); c.findMember(id) == nil && c.isJoining(peer) {
 			c.proposeMembership(raftpb.ConfChangeAddLearnerNode, &peerv1.Member{
 				RaftId:  buildRaftID(c.log.membership.NextGeneration, id),
 				Learner: true, Standby: c.served.HasVoterPerRegion, JoinToken: peer.status.JoinToken, Controller: controller,

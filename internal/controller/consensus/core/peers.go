@@ -44,8 +44,10 @@ type peer struct {
 
 	// isDisconnected means that the peer's control connection has ended since its last Status.
 	isDisconnected bool
-	// lostRaftID is the last Raft ID of the peer whose removal this member has proposed in this cluster epoch, because the peer asked for another.
-	lostRaftID uint64
+	// respondedAt is the uptime at the peer's last answer to a heartbeat, or its last request for a Raft ID.
+	respondedAt time.Duration
+	// sentIndex is the end of the last entries that sendUncommittedEntries has sent to the peer in this cluster epoch.
+	sentIndex uint64
 	// rival means that the peer's last Status had another epoch of the same number.
 	rival bool
 
@@ -213,6 +215,7 @@ func (c *Core) sendStatus(receiver *peer) {
 		FollowsLeader:        c.raft != nil && c.LeaseRecord().StatusAt(c.now).FollowsLeader(),
 		IsSoleVoter:          c.isSoleVoter(),
 		IsVerifyingDisk:      c.isVerifyingDisk(),
+		NextSigningKeys:      c.nextSigningKeys,
 	}
 	status.MembershipIndex, status.MemberIds = c.getLatestMembership()
 	if !status.Quorum {
@@ -238,17 +241,22 @@ func (c *Core) handleStatus(sender *peer, status *peerv1.Status) {
 	if status.Quorum && !status.DiskStalled && c.isReachable(sender) {
 		sender.currentAt = c.uptime
 	}
+	if status.JoinToken != 0 {
+		sender.respondedAt = c.uptime
+	}
 	for _, other := range c.peers {
 		if other == sender || !slices.Contains(status.SilentIds, uint32(other.id)) {
 			other.observedAt = c.uptime
 		}
 	}
+	c.recordNextSigningKeys(sender, status.NextSigningKeys)
 	c.compareHistories(sender, status)
 	if !c.isDiverged() {
 		c.checkWitness(status.YourCounter, status.YourVotingCounter)
 		c.observeMembership(status)
 		c.verifyDisk()
 		c.observePeerIndex(sender, status.Index)
+		c.sendUncommittedEntries(sender)
 	}
 	if !hadRecentStatus || !c.isReachable(sender) {
 		c.sendStatus(sender)

@@ -40,6 +40,8 @@ type electionState struct {
 	hasYielded bool
 	// ownAppend is the leader's last MsgAppResp to itself, until Raft has had all of it.
 	ownAppend *raftpb.Message
+	// secondDiskAt is the last uptime at which this member was no sole voter that leads and lacks a second disk.
+	secondDiskAt time.Duration
 }
 
 // getController returns the controller that holds or held raftID.
@@ -162,6 +164,8 @@ func (c *Core) handleRaftMessage(envelope Message) {
 		return
 	}
 	switch message.GetType() {
+	case raftpb.MsgHeartbeatResp:
+		c.findOrAddPeer(envelope.Peer).respondedAt = c.uptime
 	case raftpb.MsgHeartbeat:
 		// A leader never announces more than the member has acknowledged.
 		if message.GetCommit() > c.log.getLastIndex() {

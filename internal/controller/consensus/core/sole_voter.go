@@ -2,6 +2,9 @@ package core
 
 // Once a second controller has joined the cluster epoch, no entry commits on one disk. Any majority of several voters has two.
 // A sole voter therefore passes Raft its own acknowledgement of an entry only after that of a learner.
+//
+// Raft sends nothing to a controller that asks for a Raft ID, and assigning one takes a commit. So without a learner, the voter passes
+// such a controller its durable entries as committed ones, which only the loss of its own disk could undo, and counts that copy.
 
 import (
 	"slices"
@@ -28,21 +31,27 @@ func (c *Core) needsSecondDisk() bool {
 	if own := c.findMember(c.config.Self); own == nil || own.Learner || c.countVoters(isAnyMember) != 1 {
 		return false
 	}
-	return len(c.listEligibleMembers()) > 1 || slices.ContainsFunc(c.peers, c.isRejoining)
+	return len(c.listEligibleMembers()) > 1 || c.isReplacingRaftID()
 }
 
-// isRejoining reports whether this leader has proposed to remove p's lost Raft ID, and has not yet added the next.
-func (c *Core) isRejoining(p *peer) bool {
-	return p.lostRaftID != 0 && findController(c.served.Controllers, p.id) != nil && c.findMember(p.id).GetRaftId() <= p.lostRaftID
+// isReplacingRaftID reports whether this member has proposed to remove a lost Raft ID, and its holder has no next one yet.
+func (c *Core) isReplacingRaftID() bool {
+	raftID := c.disk.metadata.ReplacedRaftId
+	return findController(c.served.Controllers, getController(raftID)) != nil && c.findMember(getController(raftID)).GetRaftId() <= raftID
 }
 
-// canStoreEntries reports whether member is a reachable learner with a working disk, which holds its Raft ID or is about to.
+// canStoreEntries reports whether member is a reachable learner with a working disk, which answers under its Raft ID or is about to hold it.
 func (c *Core) canStoreEntries(member *peerv1.Member) bool {
 	peer := c.findPeer(getController(member.RaftId))
 	if !member.Learner || !c.isReachable(peer) || peer.isDisconnected || peer.status.DiskStalled {
 		return false
 	}
-	return c.isIntact(member) || peer.status.JoinToken != 0 && peer.status.JoinToken == member.JoinToken
+	if peer.status.JoinToken != 0 {
+		return peer.status.JoinToken == member.JoinToken
+	}
+	// The voter's own rounds need no peer, so they do not show that its messages arrive.
+	isUnresponsive := c.election.isLeader && c.uptime-max(peer.respondedAt, c.election.electedAt) > inFlightTimeout
+	return c.isIntact(member) && !isUnresponsive
 }
 
 // lacksSecondDisk reports whether this member is the only voter, and no write can commit.
@@ -53,23 +62,56 @@ func (c *Core) lacksSecondDisk() bool {
 	return c.record.err != nil && c.hasUnrecordedGrowth() || !slices.ContainsFunc(c.listEligibleMembers(), c.canStoreEntries)
 }
 
+// isJoining reports whether p is a reachable controller of the cluster that asks for a Raft ID.
+func (c *Core) isJoining(p *peer) bool {
+	return c.isReachable(p) && p.status.JoinToken != 0 && findController(c.served.Controllers, p.id) != nil
+}
+
+// sendUncommittedEntries follows each Status of receiver, which shows how much it has stored.
+func (c *Core) sendUncommittedEntries(receiver *peer) {
+	own := c.election.ownAppend
+	if own == nil || !c.isJoining(receiver) || receiver.index < c.log.scheduled.index || receiver.index >= own.GetIndex() {
+		return
+	}
+	if own.GetTerm() != c.getTerm() || !c.leadsAsSoleVoter() || !c.lacksSecondDisk() || c.hasUnrecordedGrowth() {
+		return
+	}
+	if c.admitReply(receiver, &receiver.lane.catchUpReply, position{index: receiver.index}) {
+		entries, err := c.log.Entries(receiver.index+1, own.GetIndex()+1, maxCatchUpSize)
+		assertNoError(err)
+		receiver.sentIndex = entries[len(entries)-1].GetIndex()
+		c.sendMessage(receiver, &peerv1.Message{Body: &peerv1.Message_CatchUpReply{CatchUpReply: &peerv1.CatchUpReply{Entries: convertEntries(entries)}}})
+	}
+}
+
 // findSecondDiskIndex returns the greatest index that may commit if needsSecondDisk.
 func (c *Core) findSecondDiskIndex() (index uint64) {
-	members := c.listEligibleMembers()
-	// A learner that has lost its disk can acknowledge nothing until two changes have committed. No write is acknowledged meanwhile.
-	awaitsChange := slices.ContainsFunc(members, c.requestsNewRaftID) || slices.ContainsFunc(c.peers, func(p *peer) bool { return c.isRejoining(p) && c.isReachable(p) })
-	if awaitsChange && c.lacksSecondDisk() && len(c.requests.writes) == 0 {
-		return c.log.getLastIndex()
-	}
 	if c.hasUnrecordedGrowth() {
 		return 0
 	}
+	for _, p := range c.peers {
+		index = max(index, min(p.sentIndex, p.index))
+	}
+	members := c.listEligibleMembers()
 	c.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if slices.ContainsFunc(members, func(member *peerv1.Member) bool { return member.Learner && member.RaftId == raftID }) {
 			index = max(index, progress.Match)
 		}
 	})
 	return index
+}
+
+// recordLackOfSecondDisk runs at each tick, and maintains Metadata.LackedSecondDisk. The delay spares an orderly shutdown of all members.
+func (c *Core) recordLackOfSecondDisk() {
+	metadata, isLacking := c.disk.metadata, c.leadsAsSoleVoter() && c.lacksSecondDisk()
+	if !isLacking {
+		c.election.secondDiskAt = c.uptime
+	}
+	isOverdue := c.uptime-c.election.secondDiskAt >= voterFailureTimeout
+	if !metadata.LackedSecondDisk && isOverdue || metadata.LackedSecondDisk && !isLacking && c.hasQuorum() {
+		metadata.LackedSecondDisk = isOverdue
+		c.markMetadataDirty()
+	}
 }
 
 // acknowledgeOwnAppend passes Raft as much of electionState.ownAppend as may commit.

@@ -147,11 +147,13 @@ func (c *Core) isMembershipConfirmed() bool {
 	return len(memberIDs) > 1 && !c.hasUnconfirmedSecondDisk() && !slices.ContainsFunc(c.listEligibleMembers(), disagrees)
 }
 
-// hasUnconfirmedSecondDisk reports whether the log adds a learner beside a sole voter. The two may have committed without any other member.
+// hasUnconfirmedSecondDisk reports whether a sole voter may have committed with a controller that is no member here:
+// the log adds a learner, or this disk is from a time at which the voter would have admitted any.
 func (c *Core) hasUnconfirmedSecondDisk() bool {
-	return c.countVoters(isAnyMember) == 1 && slices.ContainsFunc(c.listLoggedMemberships(), func(membership *peerv1.Membership) bool {
+	addsMember := func(membership *peerv1.Membership) bool {
 		return membership.NextGeneration > c.log.membership.NextGeneration
-	})
+	}
+	return c.countVoters(isAnyMember) == 1 && (c.disk.metadata.LackedSecondDisk || slices.ContainsFunc(c.listLoggedMemberships(), addsMember))
 }
 
 func (c *Core) countPossibleVoters(matches func(*peer) bool) int {
@@ -206,7 +208,9 @@ func (c *Core) mayElect(logEnd position) bool {
 	if slices.ContainsFunc(c.peers, func(p *peer) bool { return !isCovered(p) && c.canSupplyLog(p) }) {
 		return false
 	}
-	return c.witness.vouched || c.includesEveryMember(isCovered)
+	// A peer without a Raft ID reports no log, and may be the second disk of committed entries.
+	lacksCommitted := slices.ContainsFunc(c.peers, func(p *peer) bool { return logEnd.index < p.index })
+	return c.witness.vouched || !lacksCommitted && c.includesEveryMember(isCovered)
 }
 
 // isVerifyingDisk returns Status.is_verifying_disk.

@@ -180,26 +180,92 @@ func TestRemovalNeedsALinkBetweenTheRemainingVoters(t *testing.T) {
 	}
 }
 
-// See journal/bugs/sole-voter-acknowledged-from-one-disk.md.
-func TestKnownIssueSoleVoterWithoutStandbysAdmitsNoController(t *testing.T) {
-	w, _, standbys := startSoleVoter(t)
-	for _, standby := range standbys {
-		standby.crash()
-	}
-	w.machines[3].disk = newDisk()
-	w.machines[3].start()
-	if !w.waitForWrite(10 * time.Second) {
-		t.Skip("expected failure: a new member needs a second disk, so only a standby or a forced recovery restores writes")
-	}
-	t.Error("the known issue no longer shows")
+// startEmpty starts m with an empty disk.
+func (m *machine) startEmpty() {
+	m.crash()
+	m.disk = newDisk()
+	m.start()
 }
 
-func TestKnownIssueSoleVoterAnswersLateBesideOneWayLinks(t *testing.T) {
+func crashAll(machines ...*machine) {
+	for _, m := range machines {
+		m.crash()
+	}
+}
+
+// The write that is in flight at the loss of the standbys commits with the new member's admission.
+func TestJoiningControllerIsTheSecondDiskOfASoleVoter(t *testing.T) {
+	for name, joinerIndex := range map[string]int{"excluded controller": 3, "emptied standby": 1} {
+		t.Run(name, func(t *testing.T) {
+			w, voter, standbys := startSoleVoter(t)
+			crashAll(standbys...)
+			write := w.submit(voter.process, core.KindWrite, "write", commandPut)
+			w.advance(3 * time.Second)
+			joiner := w.machines[joinerIndex]
+			joiner.startEmpty()
+			epoch := w.history.getEpoch(1)
+			for deadline := w.now + 10*time.Second; w.now < deadline; w.advance(time.Millisecond) {
+				if command, isApplied := epoch.applied[write.requestID]; isApplied && !joiner.disk.holdsCommand(command) {
+					t.Fatalf("%+v is published, and only the voter's disk holds it", command)
+				}
+			}
+			if _, isApplied := epoch.applied[write.requestID]; !isApplied {
+				t.Error("the write in flight has not committed")
+			}
+			w.requireWrite(t, voter)
+		})
+	}
+}
+
+func TestCopyOfASoleVoterWaitsForAControllerThatJoinedWithoutItsStandbys(t *testing.T) {
+	w, voter, standbys := startSoleVoter(t)
+	crashAll(standbys...)
+	w.advance(10 * time.Second)
+	oldDisk, oldRecord, joiner := voter.disk.clone(), voter.savedMembership, w.machines[3]
+	joiner.startEmpty()
+	w.advance(10 * time.Second)
+	w.requireWrite(t, voter)
+	crashAll(joiner, voter)
+	voter.oldDisk, voter.savedMembership = oldDisk, oldRecord
+	voter.restoreOldDisk()
+	for _, m := range w.machines[:3] {
+		m.start()
+	}
+	w.advance(10 * time.Second)
+	w.requireUnverified(t, voter)
+}
+
+func TestSoleVoterThatRestartsDuringARejoinCommitsNothingAlone(t *testing.T) {
+	w, voter, standbys := startSoleVoter(t)
+	crashAll(standbys...)
+	w.advance(2 * time.Second)
+	voter.startRecovery(core.RecoveryOptions{Survivors: []string{"1"}})
+	w.advance(10 * time.Second)
+	standby := standbys[0]
+	standby.startEmpty()
+	w.advance(5 * time.Second)
+	standby.startEmpty()
+	// The next entry removes the standby's Raft ID.
+	for index, deadline := voter.appliedIndex, w.now+10*time.Second; voter.appliedIndex == index; w.advance(time.Microsecond) {
+		if w.now > deadline {
+			t.Fatal("the standby's Raft ID is not removed")
+		}
+	}
+	crashAll(voter, standby)
+	voter.start()
+	w.advance(3 * time.Second)
+	if w.trustDisks(voter); w.waitForWrite(10 * time.Second) {
+		t.Error("a write was acknowledged from one disk")
+	}
+}
+
+func TestSoleVoterAnswersInTimeBesideOneWayLinks(t *testing.T) {
 	w, voter, _ := startSoleVoter(t)
 	w.cutForGood(func(from, _ *machine) bool { return from == voter })
-	write := w.submit(voter.process, core.KindWrite, "write", commandPut)
-	if w.advance(750 * time.Millisecond); write.response == nil {
-		t.Skip("expected failure: the write ends only once the standbys report a second of silence")
+	for _, expected := range []apierror.Code{apierror.OutcomeUnknown, apierror.NoQuorum} {
+		write := w.submit(voter.process, core.KindWrite, expected.Error(), commandPut)
+		if w.advance(750 * time.Millisecond); write.response == nil || !errors.Is(write.response.Err, expected) {
+			t.Fatalf("response = %+v, expected %v", write.response, expected)
+		}
 	}
-	t.Error("the known issue no longer shows")
 }

@@ -43,6 +43,9 @@ func (t *Transport) serveConn(secured *tls.Conn, conn *frameConn) error {
 	if hello.Membership != nil {
 		t.options.ObserveProof(hello.Membership, refusal == nil && peer.ctx.Err() == nil)
 	}
+	if refusal != nil {
+		t.observeRefusedEpoch(hello.Membership.GetClusterEpoch())
+	}
 	if refusal != nil || hello.Lane == peerv1.Lane_LANE_MEMBERSHIP {
 		return errors.Join(refusal, t.sendFinalProof(conn))
 	}
@@ -86,6 +89,7 @@ func (t *Transport) receiveMessages(sender ids.Controller, conn *frameConn) erro
 		if err := t.checkRevision(sender, message.Body.GetStatus()); err != nil {
 			return err
 		}
+		t.observePeerData(message.Body.GetStatus())
 		if encoded := message.Body.GetRaft(); encoded != nil {
 			message.Raft, message.Body.Body = new(raftpb.Message), nil
 			if err := proto.Unmarshal(encoded, message.Raft); err != nil {

@@ -48,7 +48,7 @@ type Options struct {
 	Network          transport.Network
 	Logger           *slog.Logger
 	// Joining means that there is no committed state to check peers against.
-	// Until FinishJoining, a certificate of the cluster's CA then admits an unknown controller.
+	// Until FinishJoining, a certificate of the cluster's CA then admits an unknown controller that is not removed.
 	Joining bool
 	// MinRevision is the least max_revision that a peer may report.
 	MinRevision uint32
@@ -76,6 +76,9 @@ type Transport struct {
 	mutex   sync.Mutex
 	joining bool
 	links   map[ids.Controller]*link
+	// peerDataSeenAt is the last Status of a controller with data, or the start. Both fields matter only while joining. See removal.go.
+	peerDataSeenAt        time.Time
+	mayHaveUndoneRemovals bool
 }
 
 // link is the state for one peer. Cancelling ctx closes its connections in both directions.
@@ -98,7 +101,7 @@ type queuedMessage struct {
 
 // New returns a Transport that stops when ctx is done.
 func New(ctx context.Context, options Options) *Transport {
-	t := &Transport{options: options, ctx: ctx, joining: options.Joining, links: make(map[ids.Controller]*link)}
+	t := &Transport{options: options, ctx: ctx, joining: options.Joining, links: make(map[ids.Controller]*link), peerDataSeenAt: time.Now()}
 	t.olderPeerWarning.Interval = time.Minute
 	t.credentials.Store(options.Credentials)
 	if options.Joining {
@@ -170,16 +173,14 @@ func (t *Transport) authenticate(conn *tls.Conn) (*link, error) {
 	if peer.Role != pki.RoleController || peer.ID == t.options.Credentials.ID {
 		return nil, fmt.Errorf("role=%s id=%d is not another controller", peer.Role, peer.ID)
 	}
-	credentials := t.credentials.Load()
-	if _, err := credentials.VerifyPeer(conn.ConnectionState()); err != nil {
+	if _, err := t.credentials.Load().VerifyPeer(conn.ConnectionState()); err != nil {
 		return nil, fmt.Errorf("controller_id=%d name=%q: %w: %w", peer.ID, peer.Name, errNotMember, err)
 	}
-	isRevoked := slices.ContainsFunc(credentials.RevokedIssuers, func(key []byte) bool { return bytes.Equal(key, peer.IssuerKey) })
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	found := t.links[ids.Controller(peer.ID)]
 	switch {
-	case found == nil && t.joining && !isRevoked:
+	case found == nil && t.joining && !t.isRemoved(peer.IssuerKey):
 		return t.addLink(&wirev1.ControllerInfo{Id: peer.ID, Name: peer.Name, NodeKey: peer.PublicKey, IssuerKey: peer.IssuerKey}), nil
 	case found == nil || !found.hasKeys(peer.PublicKey, peer.IssuerKey):
 		return nil, fmt.Errorf("controller_id=%d name=%q: %w", peer.ID, peer.Name, errNotMember)

@@ -642,8 +642,15 @@ type Metadata struct {
 	SuspectedLostTimeNs int64 `protobuf:"varint,82,opt,name=suspected_lost_time_ns,json=suspectedLostTimeNs,proto3" json:"suspected_lost_time_ns,omitempty"`
 	// Whether key_revocation stops the controller only while it can commit. That of a cold start stops it in any case.
 	IsKeyRevocationPostponable bool `protobuf:"varint,83,opt,name=is_key_revocation_postponable,json=isKeyRevocationPostponable,proto3" json:"is_key_revocation_postponable,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Whether the controller was the only voter, and had lacked a second disk for seconds. A copy of this disk may then precede
+	// a change of members that no other member has stored.
+	LackedSecondDisk bool `protobuf:"varint,84,opt,name=lacked_second_disk,json=lackedSecondDisk,proto3" json:"lacked_second_disk,omitempty"`
+	// The last Raft ID whose removal this controller has proposed in this cluster epoch because its holder asked for another, or 0.
+	ReplacedRaftId uint64 `protobuf:"varint,85,opt,name=replaced_raft_id,json=replacedRaftId,proto3" json:"replaced_raft_id,omitempty"`
+	// The last Status.next_signing_keys of each peer.
+	NextSigningKeys []*NextSigningKeys `protobuf:"bytes,86,rep,name=next_signing_keys,json=nextSigningKeys,proto3" json:"next_signing_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -788,6 +795,88 @@ func (x *Metadata) GetIsKeyRevocationPostponable() bool {
 	return false
 }
 
+func (x *Metadata) GetLackedSecondDisk() bool {
+	if x != nil {
+		return x.LackedSecondDisk
+	}
+	return false
+}
+
+func (x *Metadata) GetReplacedRaftId() uint64 {
+	if x != nil {
+		return x.ReplacedRaftId
+	}
+	return 0
+}
+
+func (x *Metadata) GetNextSigningKeys() []*NextSigningKeys {
+	if x != nil {
+		return x.NextSigningKeys
+	}
+	return nil
+}
+
+// NextSigningKeys are the public keys that a controller will sign with, under consecutive IDs. Only it can derive them.
+type NextSigningKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ControllerId  uint32                 `protobuf:"varint,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	FirstKeyId    uint32                 `protobuf:"varint,2,opt,name=first_key_id,json=firstKeyId,proto3" json:"first_key_id,omitempty"`
+	PublicKeys    [][]byte               `protobuf:"bytes,3,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextSigningKeys) Reset() {
+	*x = NextSigningKeys{}
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextSigningKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextSigningKeys) ProtoMessage() {}
+
+func (x *NextSigningKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextSigningKeys.ProtoReflect.Descriptor instead.
+func (*NextSigningKeys) Descriptor() ([]byte, []int) {
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NextSigningKeys) GetControllerId() uint32 {
+	if x != nil {
+		return x.ControllerId
+	}
+	return 0
+}
+
+func (x *NextSigningKeys) GetFirstKeyId() uint32 {
+	if x != nil {
+		return x.FirstKeyId
+	}
+	return 0
+}
+
+func (x *NextSigningKeys) GetPublicKeys() [][]byte {
+	if x != nil {
+		return x.PublicKeys
+	}
+	return nil
+}
+
 // CounterGap is the range of disk counters that a start skipped, both ends
 // excluded. A witness of such a value has heard a write that this disk lacks.
 type CounterGap struct {
@@ -800,7 +889,7 @@ type CounterGap struct {
 
 func (x *CounterGap) Reset() {
 	*x = CounterGap{}
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[8]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +901,7 @@ func (x *CounterGap) String() string {
 func (*CounterGap) ProtoMessage() {}
 
 func (x *CounterGap) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[8]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +914,7 @@ func (x *CounterGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterGap.ProtoReflect.Descriptor instead.
 func (*CounterGap) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CounterGap) GetStart() uint64 {
@@ -860,7 +949,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[9]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +961,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[9]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +974,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Renewal) GetBootId() string {
@@ -955,7 +1044,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[10]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1056,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[10]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1069,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetClusterId() string {
@@ -1071,7 +1160,7 @@ type HistoryHash struct {
 
 func (x *HistoryHash) Reset() {
 	*x = HistoryHash{}
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[11]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1172,7 @@ func (x *HistoryHash) String() string {
 func (*HistoryHash) ProtoMessage() {}
 
 func (x *HistoryHash) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[11]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1185,7 @@ func (x *HistoryHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHash.ProtoReflect.Descriptor instead.
 func (*HistoryHash) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryHash) GetIndex() uint64 {
@@ -1129,7 +1218,7 @@ type HistoryDigest struct {
 
 func (x *HistoryDigest) Reset() {
 	*x = HistoryDigest{}
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[12]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1230,7 @@ func (x *HistoryDigest) String() string {
 func (*HistoryDigest) ProtoMessage() {}
 
 func (x *HistoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[12]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1243,7 @@ func (x *HistoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDigest.ProtoReflect.Descriptor instead.
 func (*HistoryDigest) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryDigest) GetBaseIndex() uint64 {
@@ -1196,7 +1285,7 @@ type AppliedWrite struct {
 
 func (x *AppliedWrite) Reset() {
 	*x = AppliedWrite{}
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[13]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1297,7 @@ func (x *AppliedWrite) String() string {
 func (*AppliedWrite) ProtoMessage() {}
 
 func (x *AppliedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[13]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1310,7 @@ func (x *AppliedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedWrite.ProtoReflect.Descriptor instead.
 func (*AppliedWrite) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AppliedWrite) GetRequestId() string {
@@ -1297,7 +1386,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xce\x05\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xf5\x06\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1316,7 +1405,16 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x0ekey_revocation\x18P \x01(\x06R\rkeyRevocation\x12)\n" +
 	"\x11time_step_back_ns\x18Q \x01(\x03R\x0etimeStepBackNs\x123\n" +
 	"\x16suspected_lost_time_ns\x18R \x01(\x03R\x13suspectedLostTimeNs\x12A\n" +
-	"\x1dis_key_revocation_postponable\x18S \x01(\bR\x1aisKeyRevocationPostponableJ\x04\b\x1e\x10\x1f\"4\n" +
+	"\x1dis_key_revocation_postponable\x18S \x01(\bR\x1aisKeyRevocationPostponable\x12,\n" +
+	"\x12lacked_second_disk\x18T \x01(\bR\x10lackedSecondDisk\x12(\n" +
+	"\x10replaced_raft_id\x18U \x01(\x04R\x0ereplacedRaftId\x12M\n" +
+	"\x11next_signing_keys\x18V \x03(\v2!.holdfast.peer.v1.NextSigningKeysR\x0fnextSigningKeysJ\x04\b\x1e\x10\x1f\"y\n" +
+	"\x0fNextSigningKeys\x12#\n" +
+	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12 \n" +
+	"\ffirst_key_id\x18\x02 \x01(\rR\n" +
+	"firstKeyId\x12\x1f\n" +
+	"\vpublic_keys\x18\x03 \x03(\fR\n" +
+	"publicKeys\"4\n" +
 	"\n" +
 	"CounterGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
@@ -1378,7 +1476,7 @@ func file_holdfast_peer_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_peer_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_peer_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_holdfast_peer_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_holdfast_peer_v1_log_proto_goTypes = []any{
 	(EntryType)(0),                 // 0: holdfast.peer.v1.EntryType
 	(*Entry)(nil),                  // 1: holdfast.peer.v1.Entry
@@ -1389,20 +1487,21 @@ var file_holdfast_peer_v1_log_proto_goTypes = []any{
 	(*LogBase)(nil),                // 6: holdfast.peer.v1.LogBase
 	(*HardState)(nil),              // 7: holdfast.peer.v1.HardState
 	(*Metadata)(nil),               // 8: holdfast.peer.v1.Metadata
-	(*CounterGap)(nil),             // 9: holdfast.peer.v1.CounterGap
-	(*Renewal)(nil),                // 10: holdfast.peer.v1.Renewal
-	(*SnapshotHeader)(nil),         // 11: holdfast.peer.v1.SnapshotHeader
-	(*HistoryHash)(nil),            // 12: holdfast.peer.v1.HistoryHash
-	(*HistoryDigest)(nil),          // 13: holdfast.peer.v1.HistoryDigest
-	(*AppliedWrite)(nil),           // 14: holdfast.peer.v1.AppliedWrite
-	(*v1.ControllerInfo)(nil),      // 15: holdfast.wire.v1.ControllerInfo
-	(*v1.ClusterEpoch)(nil),        // 16: holdfast.wire.v1.ClusterEpoch
-	(*v1.DiskCounter)(nil),         // 17: holdfast.wire.v1.DiskCounter
-	(*v1.MembershipStatement)(nil), // 18: holdfast.wire.v1.MembershipStatement
+	(*NextSigningKeys)(nil),        // 9: holdfast.peer.v1.NextSigningKeys
+	(*CounterGap)(nil),             // 10: holdfast.peer.v1.CounterGap
+	(*Renewal)(nil),                // 11: holdfast.peer.v1.Renewal
+	(*SnapshotHeader)(nil),         // 12: holdfast.peer.v1.SnapshotHeader
+	(*HistoryHash)(nil),            // 13: holdfast.peer.v1.HistoryHash
+	(*HistoryDigest)(nil),          // 14: holdfast.peer.v1.HistoryDigest
+	(*AppliedWrite)(nil),           // 15: holdfast.peer.v1.AppliedWrite
+	(*v1.ControllerInfo)(nil),      // 16: holdfast.wire.v1.ControllerInfo
+	(*v1.ClusterEpoch)(nil),        // 17: holdfast.wire.v1.ClusterEpoch
+	(*v1.DiskCounter)(nil),         // 18: holdfast.wire.v1.DiskCounter
+	(*v1.MembershipStatement)(nil), // 19: holdfast.wire.v1.MembershipStatement
 }
 var file_holdfast_peer_v1_log_proto_depIdxs = []int32{
 	0,  // 0: holdfast.peer.v1.Entry.type:type_name -> holdfast.peer.v1.EntryType
-	15, // 1: holdfast.peer.v1.Member.controller:type_name -> holdfast.wire.v1.ControllerInfo
+	16, // 1: holdfast.peer.v1.Member.controller:type_name -> holdfast.wire.v1.ControllerInfo
 	3,  // 2: holdfast.peer.v1.Membership.members:type_name -> holdfast.peer.v1.Member
 	6,  // 3: holdfast.peer.v1.LogBatch.base:type_name -> holdfast.peer.v1.LogBase
 	8,  // 4: holdfast.peer.v1.LogBatch.metadata:type_name -> holdfast.peer.v1.Metadata
@@ -1410,21 +1509,22 @@ var file_holdfast_peer_v1_log_proto_depIdxs = []int32{
 	1,  // 6: holdfast.peer.v1.LogBatch.entries:type_name -> holdfast.peer.v1.Entry
 	1,  // 7: holdfast.peer.v1.LogBatch.overlay:type_name -> holdfast.peer.v1.Entry
 	4,  // 8: holdfast.peer.v1.LogBase.membership:type_name -> holdfast.peer.v1.Membership
-	16, // 9: holdfast.peer.v1.Metadata.epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	10, // 10: holdfast.peer.v1.Metadata.renewal:type_name -> holdfast.peer.v1.Renewal
-	9,  // 11: holdfast.peer.v1.Metadata.counter_gaps:type_name -> holdfast.peer.v1.CounterGap
-	17, // 12: holdfast.peer.v1.Metadata.witnessed:type_name -> holdfast.wire.v1.DiskCounter
-	14, // 13: holdfast.peer.v1.SnapshotHeader.last_write:type_name -> holdfast.peer.v1.AppliedWrite
-	13, // 14: holdfast.peer.v1.SnapshotHeader.digest:type_name -> holdfast.peer.v1.HistoryDigest
-	12, // 15: holdfast.peer.v1.SnapshotHeader.earlier_checkpoints:type_name -> holdfast.peer.v1.HistoryHash
-	18, // 16: holdfast.peer.v1.SnapshotHeader.membership_statements:type_name -> holdfast.wire.v1.MembershipStatement
-	12, // 17: holdfast.peer.v1.HistoryDigest.current:type_name -> holdfast.peer.v1.HistoryHash
-	12, // 18: holdfast.peer.v1.HistoryDigest.checkpoint:type_name -> holdfast.peer.v1.HistoryHash
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 9: holdfast.peer.v1.Metadata.epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	11, // 10: holdfast.peer.v1.Metadata.renewal:type_name -> holdfast.peer.v1.Renewal
+	10, // 11: holdfast.peer.v1.Metadata.counter_gaps:type_name -> holdfast.peer.v1.CounterGap
+	18, // 12: holdfast.peer.v1.Metadata.witnessed:type_name -> holdfast.wire.v1.DiskCounter
+	9,  // 13: holdfast.peer.v1.Metadata.next_signing_keys:type_name -> holdfast.peer.v1.NextSigningKeys
+	15, // 14: holdfast.peer.v1.SnapshotHeader.last_write:type_name -> holdfast.peer.v1.AppliedWrite
+	14, // 15: holdfast.peer.v1.SnapshotHeader.digest:type_name -> holdfast.peer.v1.HistoryDigest
+	13, // 16: holdfast.peer.v1.SnapshotHeader.earlier_checkpoints:type_name -> holdfast.peer.v1.HistoryHash
+	19, // 17: holdfast.peer.v1.SnapshotHeader.membership_statements:type_name -> holdfast.wire.v1.MembershipStatement
+	13, // 18: holdfast.peer.v1.HistoryDigest.current:type_name -> holdfast.peer.v1.HistoryHash
+	13, // 19: holdfast.peer.v1.HistoryDigest.checkpoint:type_name -> holdfast.peer.v1.HistoryHash
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_peer_v1_log_proto_init() }
@@ -1438,7 +1538,7 @@ func file_holdfast_peer_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_peer_v1_log_proto_rawDesc), len(file_holdfast_peer_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -510,8 +510,10 @@ type Status struct {
 	IsVerifyingDisk bool `protobuf:"varint,95,opt,name=is_verifying_disk,json=isVerifyingDisk,proto3" json:"is_verifying_disk,omitempty"`
 	// Whether a leader has recently proved quorum to the sender. Unlike quorum, it stays set during a long apply.
 	FollowsLeader bool `protobuf:"varint,96,opt,name=follows_leader,json=followsLeader,proto3" json:"follows_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender's keys that follow its committed ones, so that a peer can revoke those while the sender is down.
+	NextSigningKeys *NextSigningKeys `protobuf:"bytes,97,opt,name=next_signing_keys,json=nextSigningKeys,proto3" json:"next_signing_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -780,6 +782,13 @@ func (x *Status) GetFollowsLeader() bool {
 		return x.FollowsLeader
 	}
 	return false
+}
+
+func (x *Status) GetNextSigningKeys() *NextSigningKeys {
+	if x != nil {
+		return x.NextSigningKeys
+	}
+	return nil
 }
 
 // Voters are those of a Raft configuration and of every later one in the same log.
@@ -1347,8 +1356,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\xe1\n" +
-	"\n" +
+	"\x04body\"\xb0\v\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -1392,7 +1400,8 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\x10committed_voters\x18] \x01(\v2\x18.holdfast.peer.v1.VotersR\x0fcommittedVoters\x12\"\n" +
 	"\ris_sole_voter\x18^ \x01(\bR\visSoleVoter\x12*\n" +
 	"\x11is_verifying_disk\x18_ \x01(\bR\x0fisVerifyingDisk\x12%\n" +
-	"\x0efollows_leader\x18` \x01(\bR\rfollowsLeader\"V\n" +
+	"\x0efollows_leader\x18` \x01(\bR\rfollowsLeader\x12M\n" +
+	"\x11next_signing_keys\x18a \x01(\v2!.holdfast.peer.v1.NextSigningKeysR\x0fnextSigningKeys\"V\n" +
 	"\x06Voters\x12%\n" +
 	"\x0econtroller_ids\x18\x01 \x03(\rR\rcontrollerIds\x12%\n" +
 	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\"T\n" +
@@ -1476,7 +1485,8 @@ var file_holdfast_peer_v1_peer_proto_goTypes = []any{
 	(*v1.DiskCounter)(nil),     // 15: holdfast.wire.v1.DiskCounter
 	(*v1.ClusterEpoch)(nil),    // 16: holdfast.wire.v1.ClusterEpoch
 	(*HistoryDigest)(nil),      // 17: holdfast.peer.v1.HistoryDigest
-	(*Entry)(nil),              // 18: holdfast.peer.v1.Entry
+	(*NextSigningKeys)(nil),    // 18: holdfast.peer.v1.NextSigningKeys
+	(*Entry)(nil),              // 19: holdfast.peer.v1.Entry
 }
 var file_holdfast_peer_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: holdfast.peer.v1.Hello.lane:type_name -> holdfast.peer.v1.Lane
@@ -1498,13 +1508,14 @@ var file_holdfast_peer_v1_peer_proto_depIdxs = []int32{
 	1,  // 16: holdfast.peer.v1.Status.suspension:type_name -> holdfast.peer.v1.Suspension
 	5,  // 17: holdfast.peer.v1.Status.voters:type_name -> holdfast.peer.v1.Voters
 	5,  // 18: holdfast.peer.v1.Status.committed_voters:type_name -> holdfast.peer.v1.Voters
-	18, // 19: holdfast.peer.v1.CatchUpReply.entries:type_name -> holdfast.peer.v1.Entry
-	18, // 20: holdfast.peer.v1.TailReply.entries:type_name -> holdfast.peer.v1.Entry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 19: holdfast.peer.v1.Status.next_signing_keys:type_name -> holdfast.peer.v1.NextSigningKeys
+	19, // 20: holdfast.peer.v1.CatchUpReply.entries:type_name -> holdfast.peer.v1.Entry
+	19, // 21: holdfast.peer.v1.TailReply.entries:type_name -> holdfast.peer.v1.Entry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_peer_v1_peer_proto_init() }

@@ -204,6 +204,7 @@ func (m *Status) CloneVT() *Status {
 	r.IsSoleVoter = m.IsSoleVoter
 	r.IsVerifyingDisk = m.IsVerifyingDisk
 	r.FollowsLeader = m.FollowsLeader
+	r.NextSigningKeys = m.NextSigningKeys.CloneVT()
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -888,6 +889,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.FollowsLeader != that.FollowsLeader {
 		return false
 	}
+	if !this.NextSigningKeys.EqualVT(that.NextSigningKeys) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1557,6 +1561,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextSigningKeys != nil {
+		size, err := m.NextSigningKeys.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.FollowsLeader {
 		i--
@@ -2747,6 +2763,10 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.FollowsLeader {
 		n += 3
+	}
+	if m.NextSigningKeys != nil {
+		l = m.NextSigningKeys.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4564,6 +4584,42 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.FollowsLeader = bool(v != 0)
+		case 97:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextSigningKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NextSigningKeys == nil {
+				m.NextSigningKeys = &NextSigningKeys{}
+			}
+			if err := m.NextSigningKeys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
