@@ -1,8 +1,10 @@
 package controllers
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -24,6 +26,14 @@ type endedBlock struct {
 
 func newEndedBlock(relayed *wirev1.RelayedBlock) endedBlock {
 	return endedBlock{ids.Identity(relayed.IdentityId), sha256.Sum256(relayed.SignedBlock)}
+}
+
+// blockOutcome has at most one field set.
+type blockOutcome struct {
+	// proof is a controller's statement that the block was lifted.
+	proof []byte
+	// unlifted is the block, if the log has settled it without such a statement.
+	unlifted *block
 }
 
 // block is a pending block that a controller announced.
@@ -55,21 +65,23 @@ func (p *Pool) hasBetterJudge(pending *block) bool {
 
 func (p *Pool) learnBlocks(now clock.Instant, source *Session, list *wirev1.BlockList) {
 	for _, relayed := range list.Blocks {
-		key := string(relayed.SignedBlock)
-		if _, hasEnded := p.endedBlocks.Get(newEndedBlock(relayed)); hasEnded || p.blocks.Has(key) {
+		if _, hasEnded := p.endedBlocks.Get(newEndedBlock(relayed)); hasEnded || p.blocks.Has(string(relayed.SignedBlock)) {
 			continue
 		}
 		added := &block{relayed: relayed, pendingIndex: list.Index}
-		p.findCoveredIdentities(added)
-		p.blocks.Set(key, added)
-		if source.isYoungerThan(currentAge) {
+		if p.addBlock(added); source.isYoungerThan(currentAge) {
 			p.enforceBlock(now, added)
-		}
-		for _, session := range p.sessions {
-			session.offeredIndex = 0
 		}
 	}
 	p.offerBlocks(now)
+}
+
+func (p *Pool) addBlock(added *block) {
+	p.findCoveredIdentities(added)
+	p.blocks.Set(string(added.relayed.SignedBlock), added)
+	for _, session := range p.sessions {
+		session.offeredIndex = 0
+	}
 }
 
 func (p *Pool) enforceBlock(now clock.Instant, pending *block) {
@@ -185,12 +197,16 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 // endBlock takes a nil proof unless a controller has signed that ended was lifted.
 func (p *Pool) endBlock(now clock.Instant, ended *block, proof []byte) {
 	p.blocks.Delete(string(ended.relayed.SignedBlock))
-	p.endedBlocks.Add(ids.Identity(ended.relayed.IdentityId), newEndedBlock(ended.relayed), proof)
+	outcome := blockOutcome{proof: proof}
+	if proof == nil {
+		outcome.unlifted = ended
+	}
+	p.endedBlocks.Add(ids.Identity(ended.relayed.IdentityId), newEndedBlock(ended.relayed), outcome)
 	if proof == nil && len(ended.identities) > 0 {
 		p.committedBlocks = append(p.committedBlocks[max(0, len(p.committedBlocks)+1-maxCommittedBlockCount):], ended)
 	}
 	for _, identity := range ended.identities {
-		p.endedBlocks.Add(identity, endedBlock{identity: identity}, nil)
+		p.endedBlocks.Add(identity, endedBlock{identity: identity}, blockOutcome{})
 		if !ended.isEnforced {
 			continue
 		}
@@ -198,5 +214,27 @@ func (p *Pool) endBlock(now clock.Instant, ended *block, proof []byte) {
 			delete(p.blockCounts, identity)
 			p.handler.HandleBlockEnd(now, identity)
 		}
+	}
+}
+
+// reopenBlocks follows a new cluster epoch, whose history may lack the commit of a block. It must precede that epoch's feed.
+// Each ended block whose identity is still denied is enforced again, until a controller of that epoch has judged it.
+func (p *Pool) reopenBlocks(now clock.Instant) {
+	var reopened []*block
+	for _, outcome := range p.endedBlocks.All() {
+		ended := outcome.unlifted
+		isDenied := func(identity ids.Identity) bool {
+			_, isDenied := p.FindDenial(Access{Party: Party{Identity: identity}}, ended.pendingIndex)
+			return isDenied
+		}
+		if ended != nil && slices.ContainsFunc(ended.identities, isDenied) {
+			reopened = append(reopened, &block{relayed: ended.relayed, pendingIndex: ended.pendingIndex})
+		}
+	}
+	slices.SortFunc(reopened, func(a, b *block) int { return bytes.Compare(a.relayed.SignedBlock, b.relayed.SignedBlock) })
+	for _, pending := range reopened {
+		p.endedBlocks.Remove(newEndedBlock(pending.relayed))
+		p.addBlock(pending)
+		p.enforceBlock(now, pending)
 	}
 }

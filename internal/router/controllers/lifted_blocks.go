@@ -53,7 +53,8 @@ func (p *Pool) FetchProofs(now clock.Instant, blocks []*wirev1.RelayedBlock, fin
 		byDigest := indexProofs(fetched)
 		for _, relayed := range blocks {
 			key := newEndedBlock(relayed)
-			proof, _ := p.endedBlocks.Get(key)
+			outcome, _ := p.endedBlocks.Get(key)
+			proof := outcome.proof
 			if proof == nil {
 				proof = byDigest[key.digest]
 			}
@@ -83,7 +84,7 @@ func (p *Pool) prefetchProofs(now clock.Instant) {
 		if isValid && !record.IsBlocked {
 			p.FetchProofs(now, []*wirev1.RelayedBlock{committed.relayed}, func(_ clock.Instant, proofs [][]byte) {
 				if key := newEndedBlock(committed.relayed); proofs != nil {
-					p.endedBlocks.Add(key.identity, key, proofs[0])
+					p.endedBlocks.Add(key.identity, key, blockOutcome{proof: proofs[0]})
 				}
 			})
 		}

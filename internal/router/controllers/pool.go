@@ -103,8 +103,8 @@ type Pool struct {
 	// blockCounts holds the number of enforced blocks of each identity.
 	blockCounts map[ids.Identity]int
 	identities  map[ids.Identity]connectedIdentity
-	// endedBlocks holds each block that the log has settled, with the proof if it was lifted, and its identity with no digest.
-	endedBlocks *fairtable.Table[ids.Identity, endedBlock, []byte]
+	// endedBlocks holds each block that the log has settled, and its identity with no digest.
+	endedBlocks *fairtable.Table[ids.Identity, endedBlock, blockOutcome]
 	// committedBlocks holds the last of those blocks that have no proof, oldest first.
 	committedBlocks []*block
 	// removalIndex is the index at which a controller refused this router's key, or 0.
@@ -129,7 +129,7 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 	p.subscription.timer.Fire = p.sendSubscription
 	p.Feed = newFeed(now, p)
 	p.identities = map[ids.Identity]connectedIdentity{}
-	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, []byte](maxEndedBlockCount)
+	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, blockOutcome](maxEndedBlockCount)
 	p.currentAt = now
 	p.loadCache(now)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)

@@ -124,6 +124,9 @@ func (p *Pool) adoptClusterEpoch(now clock.Instant, source *Session, epoch *wire
 			p.Remove(now, other)
 		}
 	}
+	if hasAdvanced {
+		p.reopenBlocks(now)
+	}
 	return err
 }
 
