@@ -67,6 +67,22 @@ func TestResolveByAnotherAdminIsUnknown(t *testing.T) {
 	}
 }
 
+// The east is a majority by itself, and a recovery without it can adopt a write that it has aborted or rejected.
+func TestResolveReportsWhetherASecondRegionHasTheRefusal(t *testing.T) {
+	c := startCluster(t, 5)
+	east := c.connect(c.Plan.Admin, 0)
+	resolve := func(requestID string) *apiv1.ResolveRequestResponse {
+		return testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.ResolveRequestResponse, error) {
+			return east.ResolveRequest(ctx, requestID)
+		})
+	}
+	c.WaitUntil("a second region has the abort", func() bool { return resolve("early").GetRegionDurable() })
+	c.StopControllers(3, 4)
+	if response := resolve("late"); response.Applied || response.RegionDurable == nil || *response.RegionDurable {
+		t.Errorf("response = %v, expected an abort with region_durable=false", response)
+	}
+}
+
 func TestExpectedIndexFromBeforeARecoveryConflicts(t *testing.T) {
 	c := startCluster(t, 3)
 	earlier := store.Put(&apiv1.Service{Name: "earlier"})

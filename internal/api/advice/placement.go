@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,6 +48,28 @@ func (s RegionShare) FormatWarning() string {
 		share = "half"
 	}
 	return fmt.Sprintf("region %s holds %s (%d of %d voters): losing it loses quorum", s.Region, share, s.Count, s.VoterCount)
+}
+
+// DescribeVoters is ComparePlacements for a running cluster. It says so if members do not yet have the roles of placement.
+func DescribeVoters(members []*apiv1.MemberStatus, placement apiv1.Placement) string {
+	var controllerRegions, voterRegions, voterNames []string
+	for _, member := range members {
+		if !member.RemovalPending {
+			controllerRegions = append(controllerRegions, member.Region)
+		}
+		if member.Voter {
+			voterRegions, voterNames = append(voterRegions, member.Region), append(voterNames, member.Name)
+		}
+	}
+	expectedRegions := slices.Sorted(slices.Values(controllerRegions))
+	if placement == apiv1.Placement_PLACEMENT_PER_REGION {
+		expectedRegions = slices.Compact(expectedRegions)
+	}
+	comparison := ComparePlacements(controllerRegions, placement)
+	if slices.Sort(voterRegions); comparison == "" || slices.Equal(voterRegions, expectedRegions) {
+		return comparison
+	}
+	return fmt.Sprintf("The present voters are: %s. The following holds only once every controller has its role. %s", cmp.Or(strings.Join(voterNames, ", "), "none"), comparison)
 }
 
 // ComparePlacements says which losses quorum survives under each voter_placement, once all controllers run. controllerRegions has

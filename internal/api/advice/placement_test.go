@@ -33,3 +33,13 @@ func TestComparePlacements(t *testing.T) {
 		}
 	}
 }
+
+func TestDescribeVotersNamesThePresentVotersUntilEachRegionHasOne(t *testing.T) {
+	members := []*apiv1.MemberStatus{{Name: "c1", Region: "east", Voter: true}, {Name: "c2", Region: "east"}, {Name: "c3", Region: "central", Voter: true}, {Name: "c4", Region: "west"}}
+	for _, isPlaced := range []bool{false, true} {
+		members[3].Voter = isPlaced
+		if text := DescribeVoters(members, apiv1.Placement_PLACEMENT_PER_REGION); strings.HasPrefix(text, "The present voters are: c1, c3.") == isPlaced {
+			t.Errorf("is_placed=%t: text = %q", isPlaced, text)
+		}
+	}
+}

@@ -20,6 +20,8 @@ const (
 // census divides the members by what keeps them from voting.
 type census struct {
 	voterCount, majorityCount int
+	// hasRecovered means that a recovery or a restore has started the cluster epoch.
+	hasRecovered bool
 	// startingCount is the number of unverified voters that have just started, and may still find their witnesses.
 	startingCount int
 	// down are the unreachable members, and survivors the others. Neither has a deleted controller.
@@ -63,6 +65,7 @@ func takeCensus(members []*apiv1.MemberStatus) census {
 // unheard names the members that run, although status.Controller does not hear them.
 func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 	c := takeCensus(status.Members)
+	c.hasRecovered = status.ClusterEpoch > 0
 	missingCount := c.majorityCount - len(c.working)
 	networkStep := ""
 	if len(unheard) > 0 {
@@ -79,7 +82,7 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 	case missingCount <= 0 && networkStep != "":
 		return strings.TrimSpace(networkStep)
 	case missingCount <= 0 && status.LacksSecondDisk:
-		return "The only voter needs a second disk for each write. Start a standby, restore the network to it, or repair what the warnings name: that loses nothing." + c.adviseRecovery()
+		return c.adviseSecondDisk()
 	case missingCount <= 0 && status.HasClockConflict:
 		return "Correct the controllers' wall clocks, or start another controller: cluster time cannot start while no two clocks agree."
 	case missingCount <= 0 && !slices.Contains(listNames(c.working), status.Controller):
@@ -112,25 +115,35 @@ func adviseOldMembership(member *apiv1.MemberStatus) string {
 		"or restore the network to them, and it catches up. Only if they are lost for good, %s.", member.Name, lastResort)
 }
 
-// listDownWithoutStandbys omits the controllers whose return adds no vote.
-func (c census) listDownWithoutStandbys() []*apiv1.MemberStatus {
-	return slices.DeleteFunc(slices.Clone(c.down), (*apiv1.MemberStatus).GetStandby)
-}
-
-// listControllersToStart returns the unreachable controllers that quorum needs. A voter that restarts
-// needs every other voter as a current witness, or else a report from every controller, standbys included.
+// listControllersToStart returns the unreachable controllers that quorum needs, or nil if their return cannot restore it.
+// A voter that restarts needs every other voter as a current witness, or else a report from every controller, standbys included.
 func (c census) listControllersToStart() []*apiv1.MemberStatus {
-	voters := c.listDownWithoutStandbys()
-	if len(voters) > 0 && len(c.working)+len(c.stalled) < c.voterCount-1 {
+	voters := slices.DeleteFunc(slices.Clone(c.down), func(member *apiv1.MemberStatus) bool { return !member.Voter })
+	switch {
+	case len(voters) == 0 || len(c.working)+len(c.unverified)+len(c.stalled)+len(voters) < c.majorityCount:
+		return nil
+	case len(c.working)+len(c.stalled) < c.voterCount-1:
 		return c.down
 	}
 	return voters
 }
 
+// isOutsideRaft reports whether member has not joined the cluster epoch, and so holds none of its log.
+func isOutsideRaft(member *apiv1.MemberStatus) bool { return !member.Voter && !member.Standby }
+
+// formatStarts names members for the advice to start them. The old data of one that a recovery excluded would stop it again.
+func (c census) formatStarts(members []*apiv1.MemberStatus) string {
+	outsiders := slices.DeleteFunc(slices.Clone(members), func(member *apiv1.MemberStatus) bool { return !isOutsideRaft(member) })
+	if !c.hasRecovered || len(outsiders) == 0 {
+		return joinNames(members)
+	}
+	return fmt.Sprintf("%s (%s with an empty data directory, if a recovery excluded them)", joinNames(members), joinNames(outsiders))
+}
+
 func (c census) adviseTrust(missingCount int) string {
 	alternative := "Restore the network between all controllers"
 	if len(c.down) > 0 {
-		alternative = "Start " + joinNames(c.down)
+		alternative = "Start " + c.formatStarts(c.down)
 	}
 	var commands []string
 	for _, member := range c.unverified {
@@ -144,24 +157,35 @@ func (c census) adviseTrust(missingCount int) string {
 		"Or, for data directories that were not restored from a copy, run %s%s.", alternative, selection, strings.Join(commands, "; "))
 }
 
+func (c census) adviseSecondDisk() string {
+	step := "Repair what the warnings name"
+	if len(c.down) > 0 {
+		step = fmt.Sprintf("Start one of %s, restore the network to it, or repair what the warnings name", c.formatStarts(c.down))
+	}
+	return "The only voter needs a second disk for each write. " + step + ": that loses nothing." + c.adviseRecovery()
+}
+
 func (c census) adviseDiskRepair() string {
 	step := "Free space on the disk of " + joinNames(c.stalled) + ", or repair it"
 	if voters := c.listControllersToStart(); len(voters) > 0 {
-		step += ", or start " + joinNames(voters)
+		step += ", or start " + c.formatStarts(voters)
 	}
 	return step + "." + c.adviseRecovery()
 }
 
 func (c census) adviseMinority() string {
 	voters := c.listControllersToStart()
+	logHolders := slices.DeleteFunc(slices.Clone(c.down), isOutsideRaft)
 	switch {
 	case len(c.down) == 0:
 		return "Too many controllers have lost their disks for an election." + c.formatRecovery(" Run")
+	case len(logHolders) == 0:
+		return "Too many voters have lost their disks for an election." + c.formatRecovery(" Make sure that "+joinNames(c.down)+" stay off, and run")
 	case len(voters) == 0:
 		return fmt.Sprintf("Too many voters have lost their disks for an election, so a recovery is needed. First start %s, whose logs may hold later writes.",
-			joinNames(c.down)) + c.adviseRecovery()
+			joinNames(logHolders)) + c.adviseRecovery()
 	}
-	step := fmt.Sprintf("Start %s, or restore the network to them: that loses nothing.", joinNames(voters))
+	step := fmt.Sprintf("Start %s, or restore the network to them: that loses nothing.", c.formatStarts(voters))
 	if len(voters) > 1 {
 		step += " If only some return, status names the disks to trust."
 	}

@@ -107,18 +107,9 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	if now := current.status.ClusterTime; !now.IsZero() {
 		status.ClusterTimeMs = now.UnixMilli()
 	}
-	var controllerRegions []string
 	for _, member := range raft.Members {
-		described := &apiv1.MemberStatus{
-			Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
-			Leader: status.Quorum && member.ID == raft.Leader, Reachable: member.Reachable, Ready: member.Ready, Index: member.Index,
-			Suspension: suspensionNames[member.Suspension], RemovalPending: member.RemovalPending, DiskStalled: member.DiskStalled,
-			DataDirectory: member.DataDirectory, HasLostVote: member.HasLostVoter, Standby: member.Role == standbyRole,
-			IsVerifyingDisk: member.IsVerifyingDisk,
-		}
-		if !member.RemovalPending {
-			controllerRegions = append(controllerRegions, member.Region)
-		}
+		described := DescribeMember(member)
+		described.Leader = status.Quorum && member.ID == raft.Leader
 		if described.Leader {
 			status.Leader = member.Name
 		}
@@ -130,7 +121,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		}
 		status.Members = append(status.Members, described)
 	}
-	status.PlacementAdvice = advice.ComparePlacements(controllerRegions, status.VoterPlacement)
+	status.PlacementAdvice = advice.DescribeVoters(status.Members, status.VoterPlacement)
 	status.ProviderWarnings = append(s.ListProviderWarnings(), listNameWarnings(s.Store.Current())...)
 	status.Warnings = slices.Concat(listWarnings(status), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
 	// The warnings precede this, because such a majority may still renew the lease.
@@ -139,6 +130,17 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	}
 	status.NextStep = adviseRepair(status)
 	return status
+}
+
+// DescribeMember returns the part of a member's status that consensus knows of every member.
+func DescribeMember(member consensus.MemberStatus) *apiv1.MemberStatus {
+	return &apiv1.MemberStatus{
+		Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
+		Reachable: member.Reachable, Ready: member.Ready, Index: member.Index,
+		Suspension: suspensionNames[member.Suspension], RemovalPending: member.RemovalPending, DiskStalled: member.DiskStalled,
+		DataDirectory: member.DataDirectory, HasLostVote: member.HasLostVoter, Standby: member.Role == standbyRole,
+		IsVerifyingDisk: member.IsVerifyingDisk, SilentMembers: member.SilentNames,
+	}
 }
 
 // includeLostVoters returns members as a majority is counted: a controller that has lost its disk is an unreachable voter until Raft has replaced it.
@@ -183,6 +185,9 @@ func listWarnings(status *apiv1.ClusterStatus) []string {
 	for _, member := range status.Members {
 		if member.DiskStalled {
 			warn("the disk of controller %s is stalled or full", member.Name)
+		}
+		if len(member.SilentMembers) > 0 {
+			warn("controller %s receives nothing from %s: check the network between them", member.Name, strings.Join(member.SilentMembers, ", "))
 		}
 	}
 	if count := len(status.PendingBlocks); count > 0 {

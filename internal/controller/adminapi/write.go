@@ -301,13 +301,11 @@ func (s *Server) ResolveRequest(ctx context.Context, request *apiv1.ResolveReque
 		if !apicodec.IsCommittedOutcome(err) {
 			return nil, err
 		}
-		return &apiv1.ResolveRequestResponse{Index: failure.Index, Error: failure}, nil
+		return &apiv1.ResolveRequestResponse{Index: failure.Index, Error: failure, RegionDurable: &resolution.RegionDurable}, nil
 	}
-	response := &apiv1.ResolveRequestResponse{Applied: resolution.Applied, Index: resolution.Index, UnknownReason: resolution.UnknownReason}
-	if resolution.Applied {
-		response.RegionDurable = &resolution.RegionDurable
-	}
-	return response, nil
+	return &apiv1.ResolveRequestResponse{
+		Applied: resolution.Applied, Index: resolution.Index, UnknownReason: resolution.UnknownReason, RegionDurable: &resolution.RegionDurable,
+	}, nil
 }
 
 // Block implements ConfigService.

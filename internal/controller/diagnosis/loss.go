@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/majority"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -74,19 +75,16 @@ func containsAny(set map[ids.Router]bool, routers []ids.Router) bool {
 	return slices.ContainsFunc(routers, func(router ids.Router) bool { return set[router] })
 }
 
-// KeepsQuorum reports whether a majority of the voters in members can store a write without lostRegions.
+// KeepsQuorum reports whether a majority of the voters in members can elect a leader and store a write without lostRegions.
 func KeepsQuorum(members []*apiv1.MemberStatus, lostRegions []string) bool {
-	voterCount, survivorCount := 0, 0
-	for _, member := range members {
-		if !member.Voter {
-			continue
-		}
-		voterCount++
-		if member.Reachable && !member.DiskStalled && member.Suspension == "" && !slices.Contains(lostRegions, member.Region) {
-			survivorCount++
-		}
+	voters := slices.DeleteFunc(slices.Clone(members), func(member *apiv1.MemberStatus) bool { return !member.Voter })
+	survivors := slices.DeleteFunc(slices.Clone(voters), func(voter *apiv1.MemberStatus) bool {
+		return !voter.Reachable || voter.DiskStalled || voter.Suspension != "" || slices.Contains(lostRegions, voter.Region)
+	})
+	isSilent := func(sender, receiver *apiv1.MemberStatus) bool {
+		return slices.Contains(receiver.SilentMembers, sender.Name)
 	}
-	return survivorCount > voterCount/2
+	return majority.CountSpare(survivors, len(voters), isSilent) >= 0
 }
 
 func (v *View) listLosses(request *apiv1.PredictLossRequest, members []*apiv1.MemberStatus) (losses []loss, err error) {

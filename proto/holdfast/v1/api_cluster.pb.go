@@ -642,6 +642,8 @@ type MemberStatus struct {
 	HasOldMembership bool `protobuf:"varint,82,opt,name=has_old_membership,json=hasOldMembership,proto3" json:"has_old_membership,omitempty"`
 	// Whether the member has just started and may not vote yet. If that lasts, suspension becomes unverified_disk.
 	IsVerifyingDisk bool `protobuf:"varint,83,opt,name=is_verifying_disk,json=isVerifyingDisk,proto3" json:"is_verifying_disk,omitempty"`
+	// The other members from which this one receives nothing, although the controller that answered reaches both.
+	SilentMembers []string `protobuf:"bytes,84,rep,name=silent_members,json=silentMembers,proto3" json:"silent_members,omitempty"`
 	// Whether the member serves and receives the log, but voter_placement keeps it from voting.
 	Standby       bool `protobuf:"varint,210,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -816,6 +818,13 @@ func (x *MemberStatus) GetIsVerifyingDisk() bool {
 		return x.IsVerifyingDisk
 	}
 	return false
+}
+
+func (x *MemberStatus) GetSilentMembers() []string {
+	if x != nil {
+		return x.SilentMembers
+	}
+	return nil
 }
 
 func (x *MemberStatus) GetStandby() bool {
@@ -2177,7 +2186,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
-	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\x94\x05\n" +
+	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xbb\x05\n" +
 	"\fMemberStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2201,7 +2210,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x0edata_directory\x18P \x01(\tR\rdataDirectory\x12\"\n" +
 	"\rhas_lost_vote\x18Q \x01(\bR\vhasLostVote\x12,\n" +
 	"\x12has_old_membership\x18R \x01(\bR\x10hasOldMembership\x12*\n" +
-	"\x11is_verifying_disk\x18S \x01(\bR\x0fisVerifyingDisk\x12\x19\n" +
+	"\x11is_verifying_disk\x18S \x01(\bR\x0fisVerifyingDisk\x12%\n" +
+	"\x0esilent_members\x18T \x03(\tR\rsilentMembers\x12\x19\n" +
 	"\astandby\x18\xd2\x01 \x01(\bR\astandby\"/\n" +
 	"\x15TransferLeaderRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"0\n" +

@@ -220,6 +220,11 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.HasOldMembership = m.HasOldMembership
 	r.IsVerifyingDisk = m.IsVerifyingDisk
 	r.Standby = m.Standby
+	if rhs := m.SilentMembers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SilentMembers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -991,6 +996,15 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 	}
 	if this.IsVerifyingDisk != that.IsVerifyingDisk {
 		return false
+	}
+	if len(this.SilentMembers) != len(that.SilentMembers) {
+		return false
+	}
+	for i, vx := range this.SilentMembers {
+		vy := that.SilentMembers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.Standby != that.Standby {
 		return false
@@ -2177,6 +2191,17 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if len(m.SilentMembers) > 0 {
+		for iNdEx := len(m.SilentMembers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SilentMembers[iNdEx])
+			copy(dAtA[i:], m.SilentMembers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentMembers[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.IsVerifyingDisk {
 		i--
@@ -3778,6 +3803,12 @@ func (m *MemberStatus) SizeVT() (n int) {
 	}
 	if m.IsVerifyingDisk {
 		n += 3
+	}
+	if len(m.SilentMembers) > 0 {
+		for _, s := range m.SilentMembers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Standby {
 		n += 3
@@ -6243,6 +6274,38 @@ func (m *MemberStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsVerifyingDisk = bool(v != 0)
+		case 84:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMembers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SilentMembers = append(m.SilentMembers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)

@@ -260,7 +260,8 @@ type ResolveRequestResponse struct {
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// If set, the request cannot apply from now on, and this says why it may have applied earlier.
 	UnknownReason string `protobuf:"bytes,4,opt,name=unknown_reason,json=unknownReason,proto3" json:"unknown_reason,omitempty"`
-	// If applied, whether a controller in a second region has applied the write.
+	// Whether a controller in a second region has applied this outcome. If not, a forced recovery without the first can reverse it.
+	// An earlier release sets it only if applied.
 	RegionDurable *bool `protobuf:"varint,5,opt,name=region_durable,json=regionDurable,proto3,oneof" json:"region_durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -252,8 +252,8 @@ func (c *Core) Receive(message Message) {
 		return
 	}
 	sender := c.findOrAddPeer(message.Peer)
-	sender.messageAt = c.now
-	c.observePeerTime(sender, body.TimeNs, time.Duration(body.UptimeMs)*time.Millisecond)
+	sender.messageAt, sender.uptime = c.now, time.Duration(body.UptimeMs)*time.Millisecond
+	c.observePeerTime(sender, body.TimeNs, sender.uptime)
 	c.recordCounter(sender, body.DiskCounter)
 	if status := body.GetStatus(); status != nil {
 		c.handleStatus(sender, status)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/majority"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -126,7 +127,7 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 	case len(reachable) <= len(unreachable):
 		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority: reachable_voters=%q unreachable_voters=%q; first start or remove a voter that is unreachable or has a stalled disk",
 			names, reachable, unreachable)
-	case !c.hasLinkedMajority(required, len(reachable)+len(unreachable)):
+	case majority.CountSpare(required, len(reachable)+len(unreachable), c.isSilent) < 0:
 		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority, because the voters %q do not reach each other; first restore the network between them", names, reachable)
 	case len(reachable) < minPlacedVoterCount && len(remaining) > 1:
 		i := slices.IndexFunc(c.log.membership.Members, func(member *peerv1.Member) bool {
@@ -143,16 +144,10 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 	return required, nil
 }
 
-// hasLinkedMajority reports whether one of voters, which this member reaches, exchanges messages with a majority of voterCount.
-func (c *Core) hasLinkedMajority(voters []*wirev1.ControllerInfo, voterCount int) bool {
-	isSilent := func(sender, receiver *wirev1.ControllerInfo) bool {
-		peer := c.findPeer(ids.Controller(receiver.Id))
-		return peer != nil && slices.Contains(peer.status.GetSilentIds(), sender.Id)
-	}
-	return slices.ContainsFunc(voters, func(leader *wirev1.ControllerInfo) bool {
-		linked := slices.DeleteFunc(slices.Clone(voters), func(other *wirev1.ControllerInfo) bool { return isSilent(leader, other) || isSilent(other, leader) })
-		return len(linked) > voterCount/2
-	})
+// isSilent reports whether the peer receiver has said that it gets no message from sender.
+func (c *Core) isSilent(sender, receiver *wirev1.ControllerInfo) bool {
+	peer := c.findPeer(ids.Controller(receiver.Id))
+	return peer != nil && slices.Contains(peer.status.GetSilentIds(), sender.Id)
 }
 
 // hasStalledDisk requires an intact member.

@@ -34,6 +34,8 @@ type peer struct {
 	observedAt time.Duration
 	// messageAt is when the last message of any kind arrived.
 	messageAt clock.Instant
+	// uptime is that of the peer's process in that message.
+	uptime time.Duration
 	// index is the peer's served index, which Applied raises between two Statuses.
 	index uint64
 	// counter is the greatest heard, in any process.

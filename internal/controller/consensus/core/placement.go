@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
 
@@ -155,31 +156,37 @@ func (c *Core) listVoterIDs() (controllerIDs []uint32) {
 
 // getReportedVoters returns the voters in status, or nil if its sender has no standby and the same voters as this member.
 func (c *Core) getReportedVoters(status *peerv1.Status) *peerv1.Voters {
-	committedIDs := status.CommittedVoters.GetControllerIds()
-	if len(status.Voters.GetControllerIds()) > 0 || len(committedIDs) == 0 || slices.Equal(committedIDs, c.listVoterIDs()) {
-		return status.Voters
+	committedIDs := status.GetCommittedVoters().GetControllerIds()
+	if len(status.GetVoters().GetControllerIds()) > 0 || len(committedIDs) == 0 || slices.Equal(committedIDs, c.listVoterIDs()) {
+		return status.GetVoters()
 	}
 	return status.CommittedVoters
 }
 
-// findLaterVoters returns the voters of the running peer with the latest configuration, or nil unless that is ahead of this member.
-// A member that was away during a change still counts the earlier voters, and no leader may be left to tell it.
-func (c *Core) findLaterVoters() (voters *peerv1.Voters) {
+// findLaterStatus returns that of the running peer with the latest configuration, or nil unless that is ahead of this member.
+// A member that was away during a change still counts the earlier voters, one with an empty disk counts none, and no leader may be left to tell them.
+func (c *Core) findLaterStatus() (latest *peerv1.Status) {
 	latestIndex := c.log.scheduled.index
 	for _, peer := range c.peers {
 		if c.hasRecentStatus(peer) && peer.status.MembershipIndex > latestIndex {
-			latestIndex, voters = peer.status.MembershipIndex, c.getReportedVoters(peer.status)
+			latestIndex, latest = peer.status.MembershipIndex, peer.status
 		}
 	}
-	return voters
+	return latest
 }
 
-// applyLaterRole returns member with the role that findLaterVoters gives it, if this member has no quorum. heldRaftID is the one that it reports.
-func (c *Core) applyLaterRole(member *peerv1.Member, heldRaftID uint64) *peerv1.Member {
-	voterIDs := c.findLaterVoters().GetControllerIds()
-	if member == nil || len(voterIDs) == 0 || c.hasQuorum() {
+func (c *Core) findLaterVoters() *peerv1.Voters { return c.getReportedVoters(c.findLaterStatus()) }
+
+// findLaterMember is findMember with the role that findLaterStatus gives, if this member has no quorum. heldRaftID is the one that the controller reports, or 0.
+func (c *Core) findLaterMember(id ids.Controller, heldRaftID uint64) *peerv1.Member {
+	member, later := c.findMember(id), c.findLaterStatus()
+	voterIDs := c.getReportedVoters(later).GetControllerIds()
+	if len(voterIDs) == 0 || c.hasQuorum() || member == nil && !slices.Contains(later.MemberIds, uint32(id)) {
 		return member
 	}
-	isLearner := !slices.Contains(voterIDs, uint32(getController(member.RaftId)))
-	return &peerv1.Member{RaftId: max(member.RaftId, heldRaftID), Learner: isLearner, Standby: isLearner && (member.Standby || c.served.HasVoterPerRegion)}
+	isLearner := !slices.Contains(voterIDs, uint32(id))
+	return &peerv1.Member{
+		RaftId:  max(member.GetRaftId(), heldRaftID, buildRaftID(1, id)),
+		Learner: isLearner, Standby: isLearner && (member.GetStandby() || c.served.HasVoterPerRegion),
+	}
 }

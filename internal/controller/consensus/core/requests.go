@@ -352,7 +352,7 @@ func (c *Core) resolveRegionWaits() {
 	c.requests.regionWait = slices.DeleteFunc(c.requests.regionWait, func(request *openRequest) bool {
 		outcome := request.outcome
 		durable := remoteIndex >= outcome.Index
-		if !durable && remoteReachable && outcome.Err == nil && c.now.Sub(request.changedAt) < regionTimeout {
+		if !durable && remoteReachable && c.now.Sub(request.changedAt) < regionTimeout {
 			return false
 		}
 		c.finishRequest(request, Response{Outcome: outcome, RegionDurable: durable})

@@ -3,8 +3,10 @@ package core
 import (
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/majority"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // Role is a controller's part in Raft.
@@ -34,6 +36,8 @@ type MemberStatus struct {
 	Suspension peerv1.Suspension
 	// IsVerifyingDisk means that a reachable member has just started, and may not vote yet.
 	IsVerifyingDisk bool
+	// SilentNames are the controllers from which a reachable peer receives nothing, although this one reaches them.
+	SilentNames []string
 	// RemovalPending means that the controller is deleted, and still a member of Raft.
 	RemovalPending bool
 	// HasRivalEpoch means that the controller's last Status had another cluster epoch of the same number.
@@ -87,8 +91,8 @@ func (c *Core) Status() Status {
 	for _, controller := range c.listControllers() {
 		id := ids.Controller(controller.Id)
 		entry := MemberStatus{ID: id, Name: controller.Name, Region: controller.Region, Address: controller.Address}
-		member := c.findMember(id)
-		raftID := member.GetRaftId()
+		var raftID uint64
+		isHeard := true
 		if id == c.config.Self {
 			entry.Reachable, entry.Ready, entry.Index, raftID = true, c.isReady(), c.served.Index, c.disk.metadata.RaftId
 			entry.Suspension, entry.DiskStalled = c.getSuspension(), status.DiskStalled
@@ -100,14 +104,19 @@ func (c *Core) Status() Status {
 			if entry.Reachable {
 				entry.Suspension, entry.DiskStalled = peer.status.Suspension, peer.status.DiskStalled
 				entry.MaxRevision, entry.DataDirectory = peer.status.MaxRevision, peer.status.DataDirectory
-				entry.IsVerifyingDisk = peer.status.IsVerifyingDisk
+				entry.IsVerifyingDisk, entry.SilentNames = peer.status.IsVerifyingDisk, c.listSilentNames(controller)
 			}
+		} else {
+			isHeard = false
 		}
 		entry.RemovalPending = len(c.served.Controllers) > 0 && findController(c.served.Controllers, id) == nil
 		if peer := c.findPeer(id); peer != nil {
 			entry.HasRivalEpoch = peer.rival
 		}
-		member = c.applyLaterRole(member, raftID)
+		member := c.findLaterMember(id, raftID)
+		if !isHeard {
+			raftID = member.GetRaftId()
+		}
 		entry.Role = getRole(member, raftID)
 		entry.HasLostVoter = entry.Role == RoleJoining && member != nil && !member.Learner
 		status.Members = append(status.Members, entry)
@@ -115,10 +124,30 @@ func (c *Core) Status() Status {
 	return status
 }
 
-// computeFailureTolerance counts as spare only a voter that is connected, has quorum and can write,
-// because an operator restarts the next controller on this figure.
+// listSilentNames returns MemberStatus.SilentNames. It omits the time that a new process needs to connect.
+func (c *Core) listSilentNames(receiver *wirev1.ControllerInfo) (names []string) {
+	isEstablished := func(controller *wirev1.ControllerInfo) bool {
+		peer := c.findPeer(ids.Controller(controller.Id))
+		return c.isReachable(peer) && !peer.isDisconnected && peer.uptime >= witnessWait
+	}
+	for _, sender := range c.served.Controllers {
+		if c.isSilent(sender, receiver) && isEstablished(sender) && isEstablished(receiver) {
+			names = append(names, sender.Name)
+		}
+	}
+	return names
+}
+
+// computeFailureTolerance counts as spare only a voter that is connected, has quorum and can write, and without which the others
+// still reach each other, because an operator restarts the next controller on this figure.
 func (c *Core) computeFailureTolerance() int {
-	return min(c.countSpareVoters(nil), max(0, c.countVoters(c.isServing)-c.countVoters(isAnyMember)/2-1))
+	var serving []*wirev1.ControllerInfo
+	for _, member := range c.log.membership.GetMembers() {
+		if !member.Learner && c.isServing(member) {
+			serving = append(serving, member.Controller)
+		}
+	}
+	return min(c.countSpareVoters(nil), max(0, majority.CountSpare(serving, c.countVoters(isAnyMember), c.isSilent)))
 }
 
 func getRole(member *peerv1.Member, heldRaftID uint64) Role {

@@ -183,7 +183,7 @@ func TestRemovalNeedsALinkBetweenTheRemainingVoters(t *testing.T) {
 // startEmpty starts m with an empty disk.
 func (m *machine) startEmpty() {
 	m.crash()
-	m.disk = newDisk()
+	m.disk, m.degraded, m.world.diskLostAt = newDisk(), true, m.world.now
 	m.start()
 }
 
