@@ -67,10 +67,17 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 	c := takeCensus(status.Members)
 	c.hasRecovered = status.ClusterEpoch > 0
 	missingCount := c.majorityCount - len(c.working)
-	networkStep := ""
-	if len(unheard) > 0 {
-		networkStep = fmt.Sprintf("Restore the network between %s and %s. ", status.Controller, strings.Join(unheard, ", "))
+	networkStep := adviseLinkRepair(c.working)
+	if missingCount > 0 {
+		// The verification of a disk and a recovery need the standbys too.
+		networkStep = adviseLinkRepair(c.survivors)
 	}
+	if len(unheard) > 0 {
+		networkStep = formatLinkRepair(status.Controller, unheard) + networkStep
+	}
+	isCatchingUp := slices.ContainsFunc(c.survivors, func(member *apiv1.MemberStatus) bool {
+		return member.Name == status.Controller && !member.Standby && !slices.Contains(c.working, member)
+	})
 	switch oldIndex := slices.IndexFunc(status.Members, c.needsLaterMembers); {
 	case len(status.Members) == 0:
 		return fmt.Sprintf("Controller %s has an empty data directory, and needs a controller with quorum to copy from. If this lasts, "+
@@ -85,7 +92,7 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 		return c.adviseSecondDisk()
 	case missingCount <= 0 && status.HasClockConflict:
 		return "Correct the controllers' wall clocks, or start another controller: cluster time cannot start while no two clocks agree."
-	case missingCount <= 0 && !slices.Contains(listNames(c.working), status.Controller):
+	case missingCount <= 0 && isCatchingUp:
 		return fmt.Sprintf("A majority is up without controller %s, which is catching up. If this lasts, check its disk and its warnings.", status.Controller)
 	case missingCount <= 0:
 		return "A majority is up, and an election takes a few seconds. If this lasts, check the network between the controllers, in both directions."
@@ -97,6 +104,21 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 		return networkStep + c.adviseDiskRepair()
 	}
 	return networkStep + c.adviseMinority()
+}
+
+// adviseLinkRepair returns a sentence and a space if one of members reports that it does not hear another, and otherwise "".
+func adviseLinkRepair(members []*apiv1.MemberStatus) string {
+	for _, receiver := range members {
+		senders := slices.DeleteFunc(listNames(members), func(name string) bool { return !slices.Contains(receiver.SilentMembers, name) })
+		if len(senders) > 0 {
+			return formatLinkRepair(receiver.Name, senders)
+		}
+	}
+	return ""
+}
+
+func formatLinkRepair(receiver string, senders []string) string {
+	return fmt.Sprintf("Restore the network between %s and %s. ", receiver, strings.Join(senders, ", "))
 }
 
 // needsLaterMembers reports whether member has an old membership, and only controllers that are not running can correct it or let it vote.
@@ -143,7 +165,7 @@ func (c census) formatStarts(members []*apiv1.MemberStatus) string {
 func (c census) adviseTrust(missingCount int) string {
 	alternative := "Restore the network between all controllers"
 	if len(c.down) > 0 {
-		alternative = "Start " + c.formatStarts(c.down)
+		alternative = "Start " + c.formatStarts(c.down) + ", or restore the network to them"
 	}
 	var commands []string
 	for _, member := range c.unverified {

@@ -112,8 +112,8 @@ func checkExpectedEpoch(expectedIndex, index uint64) *apierror.Error {
 		expectedIndex, expectedEpoch, epoch)
 }
 
-// checkControllerDeletes returns a put for each voter on which a removal depends. It changes
-// nothing, and its ID makes the transaction fail if a concurrent one has removed that voter.
+// checkControllerDeletes returns a put for each controller on which a removal depends. It changes
+// nothing, and its ID makes the transaction fail if a concurrent one has removed that controller.
 func (s *Server) checkControllerDeletes(ctx context.Context, transaction *apiv1.Transaction) (guards []*apiv1.Object, err error) {
 	var names []string
 	for _, reference := range transaction.Deletes {

@@ -90,7 +90,7 @@ func (n *Node) TrustDisk(ctx context.Context) (bool, error) {
 }
 
 // CheckRemoval returns CONFLICT if Raft could not remove the named controllers now. It needs quorum.
-// Otherwise it returns the voters that must still be members when the removal applies.
+// Otherwise it returns the controllers that must still be members when the removal applies.
 func (n *Node) CheckRemoval(ctx context.Context, names []string) ([]*wirev1.ControllerInfo, error) {
 	if _, err := n.ReadIndex(ctx); err != nil {
 		return nil, err

@@ -95,7 +95,8 @@ func (c *Core) countSpareVoters(excluded *peerv1.Member) int {
 }
 
 // CheckRemoval returns an error if the voters that remain without the named controllers
-// have no reachable majority, or are one beside other controllers. The leader would then keep them as voters. Otherwise it returns the voters on which the removal depends.
+// have no reachable majority, or are one that lacks a replacement or a second disk. Otherwise it returns
+// the controllers on which the removal depends, which a concurrent removal must not take.
 func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, err error) {
 	c.readClock()
 	var vacatedRegions []string
@@ -113,15 +114,27 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 	}
 	isRemoved := func(controller *wirev1.ControllerInfo) bool { return slices.Contains(names, controller.Name) }
 	remaining := slices.DeleteFunc(slices.Clone(c.served.Controllers), isRemoved)
-	keepsLearner := slices.ContainsFunc(c.listEligibleMembers(), func(member *peerv1.Member) bool { return member.Learner && !isRemoved(c.findDesired(member)) })
-	removesLastLearner := c.countVoters(isAnyMember) == 1 && len(c.listEligibleMembers()) > 1 && !keepsLearner
+	findKeptLearner := func(matches func(*wirev1.ControllerInfo) bool) *wirev1.ControllerInfo {
+		for _, member := range c.listEligibleMembers() {
+			if controller := c.findDesired(member); member.Learner && !isRemoved(controller) && matches(controller) && c.isServing(member) {
+				return controller
+			}
+		}
+		return nil
+	}
+	removesLearner := slices.ContainsFunc(c.listEligibleMembers(), func(member *peerv1.Member) bool { return member.Learner && isRemoved(c.findDesired(member)) })
 	switch {
-	case removesLastLearner && len(remaining) > 1:
-		return nil, apierror.New(apierror.Conflict, "removing %q would leave each write on the disk of the only voter; first start another controller, "+
-			"and wait until `cluster status` shows it as ready, or remove the controllers that have not joined", names)
 	// The state machine refuses to remove the last controller.
-	case len(vacatedRegions) == 0 || len(remaining) == 0:
+	case len(remaining) == 0 || len(vacatedRegions) == 0 && (!removesLearner || len(remaining) == 1):
 		return nil, nil
+	case len(vacatedRegions) == 0 && len(reachable)+len(unreachable) >= minPlacedVoterCount:
+	case len(vacatedRegions) == 0:
+		secondDisk := findKeptLearner(func(*wirev1.ControllerInfo) bool { return true })
+		if secondDisk == nil {
+			return nil, apierror.New(apierror.Conflict, "removing %q would leave the only voter without a second disk; first start another controller, "+
+				"and wait until `cluster status` shows it as ready, or remove the controllers that are down", names)
+		}
+		required = append(required, secondDisk)
 	case len(reachable)+len(unreachable) == 0:
 		return nil, apierror.New(apierror.Conflict, "removing %q would leave no voter; start another controller, and wait until `cluster status` shows that it votes", names)
 	case len(reachable) <= len(unreachable):
@@ -130,16 +143,12 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 	case majority.CountSpare(required, len(reachable)+len(unreachable), c.isSilent) < 0:
 		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority, because the voters %q do not reach each other; first restore the network between them", names, reachable)
 	case len(reachable) < minPlacedVoterCount && len(remaining) > 1:
-		i := slices.IndexFunc(c.log.membership.Members, func(member *peerv1.Member) bool {
-			controller := c.findDesired(member)
-			isCandidate := member.Learner && controller != nil && !isRemoved(controller)
-			return isCandidate && slices.Contains(vacatedRegions, controller.Region) && c.isServing(member)
-		})
-		if i < 0 {
+		replacement := findKeptLearner(func(learner *wirev1.ControllerInfo) bool { return slices.Contains(vacatedRegions, learner.Region) })
+		if replacement == nil {
 			return nil, apierror.New(apierror.Conflict, "removing %q would leave %q as the only voter beside other controllers; "+
 				"first start a controller that can replace it and wait until `cluster status` shows that as ready, or remove the controllers that do not vote", names, reachable[0])
 		}
-		required = append(required, c.findDesired(c.log.membership.Members[i]))
+		required = append(required, replacement)
 	}
 	return required, nil
 }

@@ -16,8 +16,8 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// maxAdviceCount allows for the start of controllers, a trust-disk, a repair of disks and a recovery.
-const maxAdviceCount = 4
+// maxAdviceCount allows for the repair of a link and of disks, the start of controllers, a trust-disk and a recovery.
+const maxAdviceCount = 5
 
 // The machines' names are their IDs.
 var (
@@ -29,7 +29,7 @@ var (
 )
 
 // readClusterStatus merges the views of the running controllers as the client does.
-func (w *world) readClusterStatus() *apiv1.ClusterStatus {
+func (w *world) readClusterStatus() (status *apiv1.ClusterStatus, unheard []string) {
 	views := map[*machine]core.Status{}
 	var best *machine
 	for _, m := range w.machines {
@@ -41,13 +41,18 @@ func (w *world) readClusterStatus() *apiv1.ClusterStatus {
 			best = m
 		}
 	}
-	status := &apiv1.ClusterStatus{Controller: strconv.Itoa(int(best.id)), ClusterEpoch: views[best].Epoch}
+	status = &apiv1.ClusterStatus{Controller: strconv.Itoa(int(best.id)), ClusterEpoch: views[best].Epoch}
 	for _, member := range views[best].Members {
 		described, own := adminapi.DescribeMember(member), views[w.machines[member.ID-1]]
+		if !member.Reachable && len(own.Members) > 0 {
+			reported := adminapi.DescribeMember(own.Members[member.ID-1])
+			described.Reachable, described.Index, unheard = true, reported.Index, append(unheard, member.Name)
+			described.Suspension, described.DiskStalled = reported.Suspension, reported.DiskStalled
+		}
 		described.HasOldMembership = own.HasOldMembership
 		status.Members, status.LacksSecondDisk = append(status.Members, described), status.LacksSecondDisk || own.LacksSecondDisk
 	}
-	return status
+	return status, unheard
 }
 
 // listNamedMachines returns the machines in the group of each match of pattern.
@@ -64,7 +69,11 @@ func (w *world) listNamedMachines(pattern *regexp.Regexp, group int, text string
 func (w *world) followAdvice(step string, canStart bool) (isRecovery bool) {
 	started, repaired := w.listNamedMachines(startPattern, 1, step), w.listNamedMachines(repairPattern, 1, step)
 	trusted, hosts := w.listNamedMachines(trustPattern, 1, step), w.listNamedMachines(recoverPattern, 2, step)
+	isAdvisedRunning := slices.ContainsFunc(started, func(m *machine) bool { return m.process != nil })
 	switch {
+	case strings.HasPrefix(step, "Restore the network between") || isAdvisedRunning && strings.Contains(step, "restore the network to"):
+		w.counts["advised link repair"]++
+		w.network.cuts = [idLimit][idLimit]cut{}
 	case strings.Contains(step, "Repair what the warnings name") && canStart:
 		for _, m := range w.machines {
 			m.fullUntil = 0
@@ -129,10 +138,10 @@ func (w *world) damageControllers() {
 
 // checkAdviceRestoresQuorum follows the Next line of the status until a write succeeds.
 func (w *world) checkAdviceRestoresQuorum() {
-	canStart, promise := w.drawChance(0.6), ""
+	canStart, hasCut, promise := w.drawChance(0.6), w.network.cuts != [idLimit][idLimit]cut{}, ""
 	var steps []string
 	for w.advance(5 * time.Second); !w.waitForWrite(resumeTimeout); w.advance(5 * time.Second) {
-		step := advice.RestoreQuorum(w.readClusterStatus(), nil)
+		step := advice.RestoreQuorum(w.readClusterStatus())
 		w.writeTrace("next: %s", step)
 		if steps = append(steps, step); len(steps) > maxAdviceCount {
 			w.reportViolation("advice restores quorum", "can_start=%t steps=%q", canStart, steps)
@@ -140,7 +149,8 @@ func (w *world) checkAdviceRestoresQuorum() {
 		if w.followAdvice(step, canStart) && promise != "" {
 			w.reportViolation("advice loses nothing", "%q follows %q", step, promise)
 		}
-		if canStart && strings.Contains(step, "loses nothing") {
+		// A controller that is cut off may have lost its disk unseen.
+		if canStart && !hasCut && strings.Contains(step, "loses nothing") {
 			promise = step
 		}
 	}
@@ -153,13 +163,16 @@ func TestSeedsThatFollowTheAdvice(t *testing.T) {
 				w.counts["earlier recovery"]++
 				w.recoverInFirstRegion()
 			}
-			w.damageControllers()
+			if w.damageControllers(); w.drawChance(0.3) {
+				from, to := choose(w, w.listVoters()...), choose(w, w.machines...)
+				w.network.cuts[from.id][to.id].active, w.network.cuts[to.id][from.id].active = true, w.drawChance(0.5)
+			}
 			w.checkAdviceRestoresQuorum()
 		})
 		w.profile.startsPerRegion = w.drawChance(0.6)
 		return w
 	}
-	runSeeds(t, createWorld, []string{"advised start", "advised repair", "advised trust-disk", "advised recovery", "earlier recovery"})
+	runSeeds(t, createWorld, []string{"advised link repair", "advised start", "advised repair", "advised trust-disk", "advised recovery", "earlier recovery"})
 }
 
 // recoverInFirstRegion switches the other regions off, and forces a recovery if the first lacks quorum.
@@ -192,5 +205,19 @@ func TestStatusCountsOnlyVotersThatReachEachOther(t *testing.T) {
 	}
 	if diagnosis.KeepsQuorum(members, []string{"east"}) || !diagnosis.KeepsQuorum(members, []string{"west"}) {
 		t.Error("expected that quorum survives the loss of the west, and not that of the east")
+	}
+}
+
+func TestStandbyAdvisesTheRepairOfTheLinkBetweenTheVoters(t *testing.T) {
+	w := startThreeOneOne()
+	w.machines[4].crash()
+	w.network.cuts[1][4].active = true
+	w.advance(5 * time.Second)
+	status := &apiv1.ClusterStatus{Controller: "2"}
+	for _, member := range w.machines[1].process.core.Status().Members {
+		status.Members = append(status.Members, adminapi.DescribeMember(member))
+	}
+	if step := advice.RestoreQuorum(status, nil); step != "Restore the network between 4 and 1." {
+		t.Errorf("step = %q, expected the repair of the link", step)
 	}
 }

@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // startSoleVoter returns the east's three controllers after a recovery without the other regions.
@@ -168,6 +170,21 @@ func TestLastStandbyOfASoleVoterCannotBeRemoved(t *testing.T) {
 	_, voter, _ := startSoleVoter(t)
 	if _, err := voter.process.core.CheckRemoval([]string{"2", "3"}); !errors.Is(err, apierror.Conflict) {
 		t.Errorf("error = %v, expected CONFLICT", err)
+	}
+}
+
+func TestRemovalOfAStandbyDependsOnAnotherThatRuns(t *testing.T) {
+	w, voter, standbys := startSoleVoter(t)
+	required, err := voter.process.core.CheckRemoval([]string{"2"})
+	if err != nil || !slices.ContainsFunc(required, func(controller *wirev1.ControllerInfo) bool { return controller.Name == "3" }) {
+		t.Errorf("required=%v error=%v, expected that the removal depends on the other standby", required, err)
+	}
+	standbys[1].crash()
+	w.advance(2 * time.Second)
+	for name, expected := range map[string]apierror.Code{"2": apierror.Conflict, "3": 0, "4": 0} {
+		if _, err := voter.process.core.CheckRemoval([]string{name}); apierror.CodeOf(err) != expected {
+			t.Errorf("removal of %s: error = %v, expected code %v", name, err, expected)
+		}
 	}
 }
 
