@@ -169,18 +169,20 @@ func (a *application) newResolveCommand() *cobra.Command {
 				return apierror.New(apierror.OutcomeUnknown, "request_id=%s is now aborted, but whether it applied earlier is unknown: %s", arguments[0], response.UnknownReason)
 			}
 			return a.writeResult(output.SparseObject{response}, func(text *output.Text) {
-				warning := "Warning: no controller in a second region has confirmed this outcome, so a forced recovery can still apply the write. Resolve it again after one."
+				lacksSecondRegion, refusal := response.RegionDurable != nil && !*response.RegionDurable, "Not applied, and never will be"
+				if lacksSecondRegion {
+					refusal = "Not applied, and only a forced recovery could still apply it"
+				}
 				switch {
 				case response.Applied:
 					text.WriteLine("Applied at index %d.", response.Index)
-					warning = regionWarning
 				case response.Error != nil:
-					text.WriteLine("Not applied, and never will be: %v", apierror.FromProto(response.Error))
+					text.WriteLine("%s: %v", refusal, apierror.FromProto(response.Error))
 				default:
-					text.WriteLine("Not applied, and never will be.")
+					text.WriteLine("%s.", refusal)
 				}
-				if response.RegionDurable != nil && !*response.RegionDurable {
-					text.WriteLine("%s", warning)
+				if lacksSecondRegion {
+					text.WriteLine(regionWarning)
 				}
 			})
 		}),

@@ -49,14 +49,29 @@ func (c *testCluster) prepareRestore() (restore func()) {
 	}
 }
 
-func TestKnownIssueRestoreUnderRetiredRootStrandsRouters(t *testing.T) {
+// The restored controller holds only keys that the retirement has distrusted, so routers must refuse it until the new root has certified it.
+func TestRepeatedRotationReturnsRoutersToARestoreUnderARetiredRoot(t *testing.T) {
 	c := startCluster(t, 1)
 	edge := c.enroll(&apiv1.Router{Name: "edge", Region: "east"})
 	restore := c.prepareRestore()
-	edge.Roots = [][]byte{must(pki.LoadRoot(c.replaceRoot())).Certificate}
+	newRootKeyFile := c.replaceRoot()
+	edge.Roots = [][]byte{must(pki.LoadRoot(newRootKeyFile)).Certificate}
 	restore()
-	_, err := transport.DialTLS(t.Context(), transport.TCP{}, c.DescribeMember(0).Address, edge.ClientTLS(protocol.Control, pki.RoleController))
-	expectCredentialFailure(t, errors.Is(err, pki.ErrUntrusted), "a router refuses controllers that are restored under a retired root")
+	dialController := func() error {
+		conn, err := transport.DialTLS(t.Context(), transport.TCP{}, c.DescribeMember(0).Address, edge.ClientTLS(protocol.Control, pki.RoleController))
+		if err == nil {
+			_ = conn.Close()
+		}
+		return err
+	}
+	if err := dialController(); !errors.Is(err, pki.ErrUntrusted) {
+		t.Fatalf("error = %v, expected that the router refuses the retired root", err)
+	}
+	earlierAdmin := c.connect(c.Plan.Admin)
+	testcluster.RetryTransient(c, func(ctx context.Context) (any, error) {
+		return nil, bootstrap.RotateRoot(ctx, earlierAdmin, c.Files.RootKeyFile, newRootKeyFile)
+	})
+	c.WaitUntil("the router accepts the controller", func() bool { return dialController() == nil })
 }
 
 func TestKnownIssueRestoreOfRemovedControllersLocksOut(t *testing.T) {

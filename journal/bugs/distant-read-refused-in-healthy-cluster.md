@@ -10,4 +10,5 @@
 
 **Test.** `TestQuorumTimeoutOfRequestEndsWithItsProof`.
 
-**Cost.** If quorum is lost while a proved read waits for the log, the refusal takes the usual 450 ms, which is late for a new process at such a distance: `TestKnownIssueDistantReadThatWaitsForDiskIsRefusedLate`.
+**Cost.** If quorum is lost while a proved read waits for the log, the refusal takes the usual 450 ms. That was first listed as a bug, because a new process at such a distance then waits over 1 s in all.
+But that read had quorum at its arrival, and no design can refuse it before the loss. `TestDistantReadThatWaitsForDiskIsRefusedInTime` requires the answer within 1 s of the loss.

@@ -6,7 +6,7 @@
 
 **Cause:** An abort or a rejection is an entry like any other, and a recovery can lose it. Only an applied write reported whether a second region had it, and a rejection did not wait for one.
 
-**Fix:** Every outcome waits for a second region, and `resolve` reports `region_durable` and warns for each. The survivors cannot know of an abort that never reached them, and dropping their uncommitted entries would lose acknowledged writes, so the recovery itself is unchanged.
+**Fix:** Every outcome waits for a second region, and `resolve` reports `region_durable` for each. Without it, the command no longer says "never". The survivors cannot know of an abort that never reached them, and dropping their uncommitted entries would lose acknowledged writes, so the recovery itself is unchanged.
 
 **Cost:** A rejected write takes as long as an accepted one.
 
