@@ -78,9 +78,14 @@ func containsAny(set map[ids.Router]bool, routers []ids.Router) bool {
 // KeepsQuorum reports whether a majority of the voters in members can elect a leader and store a write without lostRegions.
 func KeepsQuorum(members []*apiv1.MemberStatus, lostRegions []string) bool {
 	voters := slices.DeleteFunc(slices.Clone(members), func(member *apiv1.MemberStatus) bool { return !member.Voter })
-	survivors := slices.DeleteFunc(slices.Clone(voters), func(voter *apiv1.MemberStatus) bool {
-		return !voter.Reachable || voter.DiskStalled || voter.Suspension != "" || slices.Contains(lostRegions, voter.Region)
-	})
+	isLost := func(member *apiv1.MemberStatus) bool {
+		return !member.Reachable || member.DiskStalled || member.Suspension != "" || slices.Contains(lostRegions, member.Region)
+	}
+	needsSecondDisk := len(voters) == 1 && slices.ContainsFunc(members, (*apiv1.MemberStatus).GetStandby)
+	if needsSecondDisk && len(slices.DeleteFunc(slices.Clone(members), isLost)) < 2 {
+		return false
+	}
+	survivors := slices.DeleteFunc(slices.Clone(voters), isLost)
 	isSilent := func(sender, receiver *apiv1.MemberStatus) bool {
 		return slices.Contains(receiver.SilentMembers, sender.Name)
 	}

@@ -136,3 +136,12 @@ func BenchmarkPredictLoss(b *testing.B) {
 		}
 	})
 }
+
+func TestSoleVoterKeepsQuorumOnlyWithASecondDisk(t *testing.T) {
+	for _, isStandbyReachable := range []bool{false, true} {
+		members := []*apiv1.MemberStatus{{Region: "east", Voter: true, Reachable: true}, {Region: "east", Standby: true, Reachable: isStandbyReachable}, {Region: "west"}}
+		if keepsQuorum := KeepsQuorum(members, []string{"west"}); keepsQuorum != isStandbyReachable {
+			t.Errorf("is_standby_reachable=%t: keeps_quorum=%t", isStandbyReachable, keepsQuorum)
+		}
+	}
+}
