@@ -165,7 +165,7 @@ func (c census) formatStarts(members []*apiv1.MemberStatus) string {
 func (c census) adviseTrust(missingCount int) string {
 	alternative := "Restore the network between all controllers"
 	if len(c.down) > 0 {
-		alternative = "Start " + c.formatStarts(c.down) + ", or restore the network to them"
+		alternative = "Start " + c.formatStarts(c.down) + ". If they run, restore the network to them"
 	}
 	var commands []string
 	for _, member := range c.unverified {
