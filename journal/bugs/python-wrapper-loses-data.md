@@ -18,4 +18,4 @@ If the wrapper was never finalized, or an exception left the client's `with` blo
 
 **Cost.** One scan of the heap for each connection that is closed before such a wrapper, and that close can block in the flush.
 
-**Test.** 12 more scenarios of `TestBindingForPythonMatchesSocket`.
+**Test.** 11 more scenarios of `TestBindingForPythonMatchesSocket`, and `test_unbuffered_file_writes_everything` in `check_binding.py`.

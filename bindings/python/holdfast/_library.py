@@ -22,7 +22,7 @@ class Failure(ctypes.Structure):
         return create_error(self.flags, self.code.decode(), self.message.decode())
 
 
-# os._exit calls these before it delivers the queued data.
+# os._exit and os.exec* call these before they deliver the queued data.
 IMMEDIATE_EXIT_HOOKS: list[Callable[[], None]] = []
 
 _HANDLE = c_uint64
@@ -71,22 +71,30 @@ def _load_library() -> tuple[ctypes.CDLL, int]:
 
 
 def _register_exit_hooks(library: ctypes.CDLL) -> None:
-    """Covers the two exits that skip the library's own hook in C's exit."""
+    """Covers the exits that skip the library's own hook in C's exit."""
     # After a KeyboardInterrupt the interpreter finalizes itself, and then dies of SIGINT.
     ctypes.pythonapi.Py_AtExit(library.holdfast_prepare_exit)
     # A forked child, such as a worker of multiprocessing, ends with os._exit, which has no hook. A PyDLL keeps the other threads stopped.
-    prepare_exit, exit_process = ctypes.PyDLL(library._name).holdfast_prepare_exit, os._exit
+    prepare_exit = ctypes.PyDLL(library._name).holdfast_prepare_exit
 
-    @functools.wraps(exit_process)
-    def deliver_and_exit(status: int) -> NoReturn:
-        with contextlib.ExitStack() as stack:
-            stack.callback(exit_process, status)
-            stack.callback(prepare_exit)
-            for hook in IMMEDIATE_EXIT_HOOKS:
-                hook()
-        raise AssertionError
+    def wrap_exit(name: str, ends_program: Callable[..., bool]) -> None:
+        end_program = getattr(os, name)
 
-    setattr(os, "_exit", deliver_and_exit)
+        @functools.wraps(end_program)
+        def deliver_and_end(*arguments: Any, **keywords: Any) -> None:
+            with contextlib.ExitStack() as stack:
+                stack.callback(end_program, *arguments, **keywords)
+                if ends_program(*arguments, **keywords):
+                    stack.callback(prepare_exit)
+                    for hook in IMMEDIATE_EXIT_HOOKS:
+                        hook()
+
+        setattr(os, name, deliver_and_end)
+
+    wrap_exit("_exit", lambda status: True)
+    # The other exec functions call these two. After one has failed, the program continues with its clients.
+    for name in ("execv", "execve"):
+        wrap_exit(name, lambda path, *_, **__: isinstance(path, int) or os.path.isfile(path) and os.access(path, os.X_OK))
 
 
 def is_forked() -> bool:

@@ -112,6 +112,14 @@ class BindingTest(unittest.TestCase):
         dialed.close()
         self.assertRaises(ConnectionResetError, receiving.result)
 
+    def test_unbuffered_file_writes_everything(self) -> None:
+        dialed, accepted = self.open_pair()
+        dialed.settimeout(None)
+        receiving = self.pool.submit(receive_all, accepted)
+        with dialed, dialed.makefile("wb", 0) as file:
+            file.write(PAYLOAD)
+        self.assertTrue(receiving.result() == PAYLOAD)
+
     def test_shutdown_after_a_partial_sendall_is_no_eof(self) -> None:
         dialed, accepted = self.open_pair()
         dialed.settimeout(0.3)

@@ -170,6 +170,14 @@ def close_before_os_exit() -> None:
     os._exit(0)
 
 
+def close_before_exec() -> None:
+    with connect_globally() as connection:
+        with contextlib.suppress(FileNotFoundError):
+            os.execvp("no-such-program", ["no-such-program"])
+        connection.sendall(DATA)
+    os.execvp("true", ["true"])
+
+
 def close_before_interrupt() -> None:
     send_and_close()
     raise KeyboardInterrupt
@@ -285,11 +293,6 @@ def close_client_with_text_in_wrapper() -> None:
     with open_client() as client:
         KEPT.append(io.TextIOWrapper(connect(client).makefile("wb")))
         KEPT[0].writelines(record.decode() for record in RECORDS)
-
-
-def write_text_to_unbuffered_file() -> None:
-    with connect() as connection, io.TextIOWrapper(connection.makefile("wb", 0)) as wrapper:
-        wrapper.write(DATA.decode())
 
 
 def flush_after_close() -> None:
