@@ -23,8 +23,11 @@ const (
 	// namespaceJoinTimeout bounds how long a paused holder delays a process's first flows.
 	namespaceJoinTimeout = time.Second
 	namespaceRetryDelay  = 100 * time.Millisecond
-	portTableSize        = serverGroupCount * portGroupSize
-	portTableSeals       = unix.F_SEAL_GROW | unix.F_SEAL_SHRINK | unix.F_SEAL_SEAL
+	// The table's first half has the claims, and the second the leases of merged tables. Only the process that has
+	// bound a port writes its claim, so that needs no lock, and cannot overwrite a lease that another process merges meanwhile.
+	mergedRecordsOffset = serverGroupCount * portGroupSize
+	portTableSize       = 2 * mergedRecordsOffset
+	portTableSeals      = unix.F_SEAL_GROW | unix.F_SEAL_SHRINK | unix.F_SEAL_SEAL
 )
 
 // namespacePorts is a second table of machinePorts, in memory, for hosts that share a network namespace and no directory.
@@ -55,6 +58,10 @@ func (n *namespacePorts) claimPort(owner uint64, port uint16, server netip.AddrP
 	defer n.mutex.Unlock()
 	if n.table == nil {
 		return false, n.err
+	}
+	merged, err := readPortRecord(n.table, mergedRecordsOffset+locatePortRecord(port, server))
+	if err != nil || merged.isLive(time.Now()) && merged.CallerHash != owner {
+		return false, err
 	}
 	if isClaimed, err = claimSharedRecord(n.table, owner, port, server); isClaimed {
 		err = errors.Join(err, n.err)
@@ -184,7 +191,7 @@ func (n *namespacePorts) receiveFiles() (files []*os.File, err error) {
 	return files, err
 }
 
-// copyLiveRecords adds the leases of source to target. Two tables meet if a new process takes the address before an earlier one does.
+// copyLiveRecords adds the leases of source to the merged ones of target. Two tables meet if a new process takes the address before an earlier one does.
 func copyLiveRecords(target, source *os.File) error {
 	targetInfo, targetError := target.Stat()
 	sourceInfo, sourceError := source.Stat()
@@ -208,7 +215,8 @@ func copyLiveRecords(target, source *os.File) error {
 		if !record.isLive(now) {
 			continue
 		}
-		held, err := readPortRecord(target, offset)
+		targetOffset := mergedRecordsOffset + offset%mergedRecordsOffset
+		held, err := readPortRecord(target, targetOffset)
 		if held.isLive(now) {
 			record.ExpiresAt = max(record.ExpiresAt, held.ExpiresAt)
 			if held.CallerHash != record.CallerHash {
@@ -216,7 +224,7 @@ func copyLiveRecords(target, source *os.File) error {
 				record.CallerHash = 0
 			}
 		}
-		if err = errors.Join(err, writePortRecord(target, offset, record)); err != nil {
+		if err = errors.Join(err, writePortRecord(target, targetOffset, record)); err != nil {
 			return err
 		}
 	}

@@ -88,3 +88,27 @@ func TestSilentHolderStopsNoFlowAndLosesNoLease(t *testing.T) {
 	late, _ := joinNamespace(t, address)
 	waitForClaimResult(t, late, 2, 2, false)
 }
+
+// The merge falls between the read and the write of the second owner's claim.
+func TestClaimOverwritesNoMergedLease(t *testing.T) {
+	const port = 2
+	earlier, next := mustSucceed(createPortTable()), mustSucceed(createPortTable())
+	defer earlier.Close()
+	defer next.Close()
+	mustSucceed(claimSharedRecord(earlier, 1, port, sharedServer))
+	holder, _ := joinNamespace(t, buildNamespaceAddress(t))
+	waitUntilShared(t, holder)
+	mustSucceed(0, copyLiveRecords(holder.table, earlier))
+	mustSucceed(0, writePortRecord(holder.table, locatePortRecord(port, sharedServer), newPortRecord(2, 0, time.Now())))
+	requireRefusals := func(stage string) {
+		for _, owner := range []uint64{1, 2} {
+			if mustSucceed(holder.claimPort(owner, port, sharedServer)) {
+				t.Errorf("%s: owner=%d has a port at which another may get replies", stage, owner)
+			}
+		}
+	}
+	requireRefusals("first merge")
+	mustSucceed(0, copyLiveRecords(next, holder.table))
+	holder.table = next
+	requireRefusals("second merge")
+}
