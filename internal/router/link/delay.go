@@ -69,7 +69,7 @@ func (l *Link) scoreAnswer(now, sentAt clock.Instant) {
 	}
 }
 
-// UpdateSharedLateness records the grace that over half of the neighbors have reported. Only heartbeats carry that, so it also asks for them.
+// UpdateSharedLateness records the grace that over half of the neighbors have reported in their heartbeats.
 func (t *Table) UpdateSharedLateness(now clock.Instant) {
 	var graces []time.Duration
 	for _, link := range t.links.Values() {
@@ -86,7 +86,6 @@ func (t *Table) UpdateSharedLateness(now clock.Instant) {
 	if slices.Sort(graces); len(graces) > 0 {
 		t.SharedLateness.RecordGrace(now, graces[(len(graces)-1)/2])
 	}
-	t.ProbeLinks(now)
 }
 
 // ListSlowPeers returns the routers whose links are slow.

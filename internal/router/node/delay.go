@@ -14,6 +14,8 @@ import (
 const (
 	// stallCheckInterval is the mean time between two samples of a router whose timers are on time. A sample sends nothing.
 	stallCheckInterval = 400 * time.Millisecond
+	// neighborProbeInterval is the least time between two requests for the neighbors' lateness, which halves in as long.
+	neighborProbeInterval = time.Second
 	// maxQueueDelay is the lateness of a full router that is no stall. Such a router limits its load, and moving all of that would overload the next.
 	maxQueueDelay = 6 * roundDuration
 )
@@ -21,6 +23,7 @@ const (
 // watchStalls scores the lateness of a timer. The router sees all of its own stalls, where each neighbor and device sees a few.
 func (n *Node) watchStalls(now clock.Instant) {
 	timer, dueAt := new(clock.Timer), now.Add(stallCheckInterval)
+	var nextProbeAt clock.Instant
 	timer.Fire = func(now clock.Instant) {
 		var queueDelay time.Duration
 		if n.Scheduler.TakeLoad(now).GetIntervalUs() != 0 || n.measureRound(now) > 0 {
@@ -32,9 +35,15 @@ func (n *Node) watchStalls(now clock.Instant) {
 		if n.stalls.RecordProbe(now, dueAt, max(queueDelay, n.SharedLateness.Peak(now))) {
 			n.updateDelay(now)
 		}
+		// Lateness that the neighbors explain puts no verdict at stake, and so causes neither frames nor wake-ups.
+		isDoubtful := n.stalls.NeedsProbes() || n.stalls.IsAvoided() || n.IsLate && !n.SharedLateness.Explains(now, score.LateDelay)
 		interval := stallCheckInterval
-		if n.IsLate || n.stalls.NeedsProbes() || n.stalls.IsAvoided() {
+		if isDoubtful {
 			interval = score.ProbeInterval
+		}
+		if isDoubtful && now >= nextProbeAt {
+			nextProbeAt = now.Add(neighborProbeInterval)
+			n.Links.ProbeLinks(now)
 		}
 		// A CPU quota has a period, with which a fixed interval can stay in step.
 		dueAt = now.Add(interval/2 + time.Duration(protocol.HashCircuit(uint64(now))%uint64(interval)))
