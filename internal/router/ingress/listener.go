@@ -45,12 +45,12 @@ func (l *listener) listPaths() [3]protocol.Path {
 	return [...]protocol.Path{l.routes.routes[0].path, l.routes.routes[1].path, l.learnedPath}
 }
 
-// announceRoutes tells a listener with circuits of new routes. Otherwise a host whose
+// announceRoutes tells a listener with circuits of new routes, on each of paths. Otherwise a host whose
 // streams are idle would learn them only from a controller, or from an audit on an old route.
-func (l *listener) announceRoutes(now clock.Instant) {
+func (l *listener) announceRoutes(now clock.Instant, paths []protocol.Path) {
 	message := &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_AuditReply{AuditReply: &wirev1.AuditReply{Routes: l.routes.encodeRoutes()}}}
-	for _, current := range l.routes.routes {
-		l.sendMessage(now, protocol.FlagBackground, protocol.Header{Path: current.path, Binding: l.binding}, message)
+	for _, path := range paths {
+		l.sendMessage(now, protocol.FlagBackground, protocol.Header{Path: path, Binding: l.binding}, message)
 	}
 }
 

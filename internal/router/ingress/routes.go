@@ -87,6 +87,8 @@ type routeEntry struct {
 	// announcement tells the listeners that a route has changed, no sooner than nextAnnounceAt.
 	announcement   clock.Timer
 	nextAnnounceAt clock.Instant
+	// announcedPaths holds the paths of routes as of the last announcement.
+	announcedPaths [2]protocol.Path
 	// isSuspect says that the egresses may have failed with a link of this router, so early data waits for a probe.
 	// noticeDueAt is when controllers will have announced that, or 0. Until then the entry keeps its other route.
 	isSuspect   bool
@@ -163,6 +165,11 @@ func (e *routeEntry) encodeRoutes() (encoded []*wirev1.Route) {
 		}
 	}
 	return encoded
+}
+
+// listPaths returns the paths of both routes, of which either may be empty.
+func (e *routeEntry) listPaths() []protocol.Path {
+	return []protocol.Path{e.routes[0].path, e.routes[1].path}
 }
 
 // findPath returns the index of the route with path, or -1.
@@ -253,11 +260,18 @@ func (e *routeEntry) updateIndex() {
 }
 
 // announce runs at most once a sweepInterval, because lateness makes links flap, and a message for each listener would add to it.
+// A listener needs a new route only if that route delivers, so the old ones carry the news only if there is no new one.
 func (e *routeEntry) announce(now clock.Instant) {
+	paths := slices.DeleteFunc(e.listPaths(), func(path protocol.Path) bool {
+		return path.Len() == 0 || slices.Contains(e.announcedPaths[:], path)
+	})
+	if copy(e.announcedPaths[:], e.listPaths()); len(paths) == 0 {
+		paths = e.listPaths()
+	}
 	for _, user := range e.users.Values() {
 		if user.hasCircuits() && !user.isRetained {
 			e.nextAnnounceAt = now.Add(sweepInterval)
-			user.announceRoutes(now)
+			user.announceRoutes(now, paths)
 		}
 	}
 }
