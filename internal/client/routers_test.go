@@ -60,8 +60,7 @@ func TestSilentIngressIsReplacedBetweenAcknowledgedMessages(t *testing.T) {
 	}
 }
 
-// A late answer lengthens the stream's timeout, which also starts the check of the ingress.
-func TestKnownIssueLateAnswerDelaysLeavingSilentIngress(t *testing.T) {
+func TestLateAnswerDoesNotDelayLeavingSilentIngress(t *testing.T) {
 	const limit = 600 * time.Millisecond
 	n := newTestNetwork(t, lan, lan, lan)
 	host := n.startHost("edge-3")
@@ -73,11 +72,9 @@ func TestKnownIssueLateAnswerDelaysLeavingSilentIngress(t *testing.T) {
 	n.transfer(stream, host.accepted[0])
 	n.runFor(100 * time.Millisecond)
 	n.setState(n.routers[0], routerUnreachable)
-	elapsed := n.transfer(stream, host.accepted[0])
-	if elapsed <= limit {
-		t.Fatalf("the message took %s, so the known issue no longer shows", elapsed)
+	if elapsed := n.transfer(stream, host.accepted[0]); elapsed > limit {
+		t.Errorf("the message took %s, expected at most %s", elapsed, limit)
 	}
-	t.Skipf("expected failure: the message took %s, expected at most %s", elapsed, limit)
 }
 
 func TestRefusingRouterIsNotRetriedDuringHandshakeWithAnother(t *testing.T) {

@@ -199,6 +199,9 @@ func (c *Channel) needsCircuit() bool {
 
 // HandleOverdue implements endpoint.Owner.
 func (c *Channel) HandleOverdue(now clock.Instant) {
+	if c.stream.IsTimeoutPostponed() && (c.attachment == nil || c.attachment.IsLate()) {
+		return
+	}
 	if d := c.dial; d != nil && d.isDecisionOverdue() {
 		c.dialer().Timers.ScheduleBy(&c.timer, now.Add(d.answerTimeout))
 	}

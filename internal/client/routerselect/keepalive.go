@@ -83,6 +83,9 @@ func (k *keepalive) IsBacklogged(now clock.Instant) bool {
 	return k.isPingLate(now) || now < k.backlogEndsAt
 }
 
+// IsLate reports whether the router was short of processor time at its last Welcome.
+func (a *Attachment) IsLate() bool { return a.welcome.GetIsLate() }
+
 func (a *Attachment) sendPing(now clock.Instant) {
 	a.recordBacklog(now)
 	a.ping = &wirev1.Ping{KeepaliveMs: uint32(a.selectKeepalive(now).Milliseconds()), Watch: a.selector.needs.WatchesViews()}

@@ -19,10 +19,17 @@ type alarm struct {
 	route Route
 }
 
-func (m *Machine) raiseAlarm() {
-	if r := &m.recovery; r.timeoutCount == 0 && r.alarm.dueAt != r.dueAt {
+func (m *Machine) raiseAlarm() (isNew bool) {
+	r := &m.recovery
+	if isNew = r.timeoutCount == 0 && r.alarm.dueAt != r.dueAt; isNew {
 		r.alarm = alarm{dueAt: r.dueAt, counter: m.counter, route: m.route}
 	}
+	return isNew
+}
+
+// IsTimeoutPostponed reports whether an answer has missed its usual timeout, and the stream has not yet acted on that.
+func (m *Machine) IsTimeoutPostponed() bool {
+	return m.recovery.alarm.dueAt != 0 && m.recovery.timeoutCount == 0
 }
 
 // applyTolerance postpones a timeout for as long as the peer's answers, or those of many peers, have lately been late.

@@ -69,6 +69,11 @@ func (b *Budget) CheckShutdown() (lingeringCount int, err error) {
 // Used returns the bytes that buffers occupy.
 func (b *Budget) Used() int64 { return b.used }
 
+// isLate reports whether the lateness of the process, or of several peers, explains that an answer due at dueAt is missing.
+func (b *Budget) isLate(now, dueAt clock.Instant) bool {
+	return now.Sub(dueAt) < max(b.tolerance.Grace(now), b.Timers.Lateness.Grace(now))
+}
+
 // takeGraceExemption reports whether a timeout may ignore the endpoint's lateness, and charges it.
 func (b *Budget) takeGraceExemption(now clock.Instant) bool {
 	if b.graceExemptions.ComputeDebt(now, graceExemptionRate)+1 > graceExemptionBurst {

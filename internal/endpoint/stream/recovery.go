@@ -200,8 +200,11 @@ func (m *Machine) handleTimer(now clock.Instant) {
 func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 	r := &m.recovery
 	if now >= r.overdueAt && m.isAwaitingAnswer() {
-		m.raiseAlarm()
-		m.applyTolerance(now)
+		isFirst := m.raiseAlarm()
+		// One peer's late answers say nothing about the first hop, which all peers share.
+		if m.applyTolerance(now); isFirst && now < r.overdueAt && now < r.moveAt && !m.account.Budget.isLate(now, r.dueAt) {
+			return true
+		}
 	}
 	if now >= r.overdueAt {
 		m.applyGrace(now)
