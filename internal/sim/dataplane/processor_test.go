@@ -53,6 +53,9 @@ func (p *process) queueTimers() {
 			p.cpu.hasQueuedTimers = false
 			p.runStep(func(now clock.Instant) {
 				p.timers.Lateness.Record(now, now.Sub(dueBy))
+				if p.router != nil {
+					p.router.node.RecordLateness(now)
+				}
 				for p.timers.Deadline() <= dueBy {
 					p.timers.FireNext(now)
 				}
