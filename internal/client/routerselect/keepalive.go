@@ -184,7 +184,9 @@ func (a *Attachment) handleTimer(now clock.Instant) {
 	}
 	wasSuspect := a.IsSuspect()
 	a.detector.Grace = a.selector.Timers.Lateness.Grace(now)
-	if a.detector.Check(now) || now >= a.computePingDeadline() {
+	// A ping that has just left serves the detector too.
+	isPinging := a.pingID != 0 && !a.isPingLate(now)
+	if a.detector.Check(now) && !isPinging || now >= a.computePingDeadline() {
 		a.sendPing(now)
 		a.selector.alignIdlePings(now)
 	}
