@@ -99,6 +99,9 @@ func (s *Score) ChangedAt() clock.Instant { return s.changedAt }
 // NeedsProbes reports whether recent answers were late, so that a few more samples decide whether to avoid the choice.
 func (s *Score) NeedsProbes() bool { return !s.isAvoided && s.delay >= recoveryDelay/2 }
 
+// IsNearAvoidance reports whether one more late answer may make the choice avoided.
+func (s *Score) IsNearAvoidance() bool { return !s.isAvoided && s.delay >= avoidDelay/2 }
+
 // ComputeShare returns the part of its normal work that the choice should get: 0 while it is avoided, and then rising to 1.
 func (s *Score) ComputeShare(now clock.Instant) float64 {
 	switch {

@@ -88,6 +88,19 @@ func (t *Table) UpdateSharedLateness(now clock.Instant) {
 	}
 }
 
+// AwaitsMostAnswers reports whether over half of the links that are up have an unanswered probe.
+func (t *Table) AwaitsMostAnswers() bool {
+	balance := 0
+	for _, link := range t.links.Values() {
+		if link.isUp && link.answerDueAt != 0 {
+			balance++
+		} else if link.isUp {
+			balance--
+		}
+	}
+	return balance > 0
+}
+
 // ListSlowPeers returns the routers whose links are slow.
 func (t *Table) ListSlowPeers() (peers []ids.Router) {
 	for _, link := range t.links.Values() {

@@ -14,8 +14,10 @@ import (
 const (
 	// stallCheckInterval is the mean time between two samples of a router whose timers are on time. A sample sends nothing.
 	stallCheckInterval = 400 * time.Millisecond
-	// neighborProbeInterval is the least time between two requests for the neighbors' lateness, which halves in as long.
+	// neighborProbeInterval is the least time between two requests for the neighbors' lateness, which halves in as long, unless a verdict is near.
 	neighborProbeInterval = time.Second
+	// Routers that are equally busy differ in their worst lateness by up to sharedLatenessFactor.
+	sharedLatenessFactor = 2
 	// maxQueueDelay is the lateness of a full router that is no stall. Such a router limits its load, and moving all of that would overload the next.
 	maxQueueDelay = 6 * roundDuration
 )
@@ -32,7 +34,9 @@ func (n *Node) watchStalls(now clock.Instant) {
 		if n.Timers.Lateness.Grace(now) > 0 {
 			n.Links.UpdateSharedLateness(now)
 		}
-		if n.stalls.RecordProbe(now, dueAt, max(queueDelay, n.SharedLateness.Peak(now))) {
+		// No verdict precedes the answers that may explain the lateness.
+		isPending := n.stalls.IsNearAvoidance() && n.Links.AwaitsMostAnswers()
+		if !isPending && n.stalls.RecordProbe(now, dueAt, max(queueDelay, sharedLatenessFactor*n.SharedLateness.Peak(now))) {
 			n.updateDelay(now)
 		}
 		// Lateness that the neighbors explain puts no verdict at stake, and so causes neither frames nor wake-ups.
@@ -41,7 +45,7 @@ func (n *Node) watchStalls(now clock.Instant) {
 		if isDoubtful {
 			interval = score.ProbeInterval
 		}
-		if isDoubtful && now >= nextProbeAt {
+		if isDoubtful && now >= nextProbeAt || n.stalls.IsNearAvoidance() {
 			nextProbeAt = now.Add(neighborProbeInterval)
 			n.Links.ProbeLinks(now)
 		}
