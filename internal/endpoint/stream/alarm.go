@@ -6,8 +6,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
-// graceCheckInterval is how often a postponed timeout reads its grace again, which falls meanwhile.
-const graceCheckInterval = 250 * time.Millisecond
+const (
+	// graceCheckInterval is how often a postponed timeout reads its grace again, which falls meanwhile.
+	graceCheckInterval = 250 * time.Millisecond
+	// maxFirstTolerance exceeds the usual queues of a busy network, and leaves time to repair a route within half a second.
+	maxFirstTolerance = 250 * time.Millisecond
+	// exemptionPause follows an answer that has exceeded maxFirstTolerance and was only late, because such lateness lasts.
+	exemptionPause = 8 * time.Second
+)
 
 // alarm is the first timeout of a wait. It lasts until an answer shows whether the awaited one was late or lost.
 type alarm struct {
@@ -17,6 +23,8 @@ type alarm struct {
 	counter uint64
 	// route is the one that the last probe suspected.
 	route Route
+	// isExempt says that the stream has probed within its tolerance, and isRefused that the budget has not allowed that.
+	isExempt, isRefused bool
 }
 
 func (m *Machine) raiseAlarm() (isNew bool) {
@@ -32,13 +40,37 @@ func (m *Machine) IsTimeoutPostponed() bool {
 	return m.recovery.alarm.dueAt != 0 && m.recovery.timeoutCount == 0
 }
 
-// applyTolerance postpones a timeout for as long as the peer's answers, or those of many peers, have lately been late.
-// The report of a failed route ends the wait.
-func (m *Machine) applyTolerance(now clock.Instant) {
-	r := &m.recovery
-	if end := r.dueAt.Add(m.account.computeTolerance(now)); now < end && !m.hasOpenMetFailure() {
+// postponeTimeout lets a timeout wait for as long as answers, or this process, have lately been late. The report of a failed route ends the first wait.
+//
+// Both waits are a multiple of a past lateness, and a router may die meanwhile. A few probes are no load, so the first timeouts of
+// a few established streams wait for at most maxFirstTolerance beyond the round trip. A host gets no exemption, because its lateness may stand for a backlog at its egress.
+func (m *Machine) postponeTimeout(now clock.Instant) {
+	r, budget := &m.recovery, m.account.Budget
+	toleranceEnd := r.dueAt
+	if m.isAwaitingAnswer() && !m.hasOpenMetFailure() {
+		toleranceEnd = r.dueAt.Add(m.account.computeTolerance(now))
+	}
+	end := max(toleranceEnd, r.armedAt.Add(budget.Timers.Lateness.Grace(now)))
+	if now < end && !m.isHost && m.isFirstTimeoutOfData() && !r.alarm.isRefused {
+		if exemptAt := min(toleranceEnd, max(r.armedAt.Add(m.computeFirstTimeoutLimit()), budget.nextExemptionAt)); now < exemptAt {
+			end = exemptAt
+		} else if r.alarm.isRefused = !budget.takeGraceExemption(now); !r.alarm.isRefused {
+			r.alarm.isExempt = now < toleranceEnd
+			return
+		}
+	}
+	if now < end {
 		r.overdueAt = min(end, now.Add(graceCheckInterval))
 	}
+}
+
+// computeFirstTimeoutLimit returns the time that past lateness lets a request wait before its first probe.
+func (m *Machine) computeFirstTimeoutLimit() time.Duration {
+	return m.latency.Minimum() + maxFirstTolerance
+}
+
+func (m *Machine) isFirstTimeoutOfData() bool {
+	return m.link == linkAttached && m.recovery.timeoutCount == 0 && !m.recovery.isDeferred && m.sender.flightSize() > 0
 }
 
 // hasOpenMetFailure reports whether a route has failed while the stream's open was unanswered.
@@ -59,14 +91,21 @@ func (m *Machine) judgeAnswer(now clock.Instant, route Route, incoming *Segment)
 	case m.link == linkOpening && r.isResumption:
 		// It may have waited for spare capacity.
 	case isAnswer && incoming.Echo <= r.alarm.counter:
-		m.account.recordLateAnswer(now, now.Sub(r.alarm.dueAt), m.link == linkOpening)
+		m.recordLateAnswer(now, now.Sub(r.alarm.dueAt))
 	case incoming.Has(FlagPong) && route == r.alarm.route && r.probedAt >= r.alarm.dueAt:
 		if excess := now.Sub(r.probedAt) - m.latency.Minimum() - overdueMargin; excess > 0 {
-			m.account.recordLateAnswer(now, excess, m.link == linkOpening)
+			m.recordLateAnswer(now, excess)
 		}
 	case incoming.Has(FlagPong), !isAnswer:
 		// The suspected route may still answer.
 		return
 	}
 	r.alarm = alarm{}
+}
+
+func (m *Machine) recordLateAnswer(now clock.Instant, excess time.Duration) {
+	m.account.recordLateAnswer(now, excess, m.link == linkOpening)
+	if m.recovery.alarm.isExempt {
+		m.account.Budget.nextExemptionAt = now.Add(exemptionPause)
+	}
 }

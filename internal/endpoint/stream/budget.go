@@ -41,8 +41,10 @@ type Budget struct {
 	probes liveness.Credit
 	// tolerance follows the lateness that several peers share.
 	tolerance liveness.Tolerance
-	// graceExemptions counts the timeouts that were handled within the grace of Timers.Lateness.
+	// graceExemptions counts the timeouts that were handled within a tolerance, or within the grace of Timers.Lateness.
 	graceExemptions liveness.Credit
+	// nextExemptionAt is the end of the last exemptionPause.
+	nextExemptionAt clock.Instant
 	// lingeringCount counts the streams that are closed and have not ended.
 	lingeringCount int
 	// lossCount counts the closed streams that have ended with undelivered data. lastLoss describes the last of them.
@@ -74,7 +76,7 @@ func (b *Budget) isLate(now, dueAt clock.Instant) bool {
 	return now.Sub(dueAt) < max(b.tolerance.Grace(now), b.Timers.Lateness.Grace(now))
 }
 
-// takeGraceExemption reports whether a timeout may ignore the endpoint's lateness, and charges it.
+// takeGraceExemption reports whether a timeout may ignore past lateness, and charges it.
 func (b *Budget) takeGraceExemption(now clock.Instant) bool {
 	if b.graceExemptions.ComputeDebt(now, graceExemptionRate)+1 > graceExemptionBurst {
 		return false

@@ -149,6 +149,9 @@ func (m *Machine) computeTimeout(now clock.Instant, wasIdle bool) time.Duration 
 	case wasIdle && age > queueMemory:
 		// A stream's only sample may have been queued too.
 		return min(m.latency.Minimum(), m.estimate*5/4) + margin
+	case wasIdle && !m.isHost && m.isFirstTimeoutOfData() && m.sender.flightSize() <= maxRepairSize:
+		// One late sample lengthens the estimate for many round trips. The tolerance covers lateness that lasts.
+		return min(m.latency.Timeout(margin), m.computeFirstTimeoutLimit())
 	case m.isHost && !m.isMeasured && age <= ackDelay:
 		// An open has just proven the route, and its estimate leaves out queues and the host's own line.
 		return 3 * m.latency.Timeout(margin)
@@ -199,22 +202,17 @@ func (m *Machine) handleTimer(now clock.Instant) {
 // advance acts on the deadlines up to now, and reports whether an answer has become overdue.
 func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 	r := &m.recovery
-	if now >= r.overdueAt && m.isAwaitingAnswer() {
-		isFirst := m.raiseAlarm()
-		// One peer's late answers say nothing about the first hop, which all peers share.
-		if m.applyTolerance(now); isFirst && now < r.overdueAt && now < r.moveAt && !m.account.Budget.isLate(now, r.dueAt) {
-			return true
-		}
-	}
+	isNewAlarm := now >= r.overdueAt && m.isAwaitingAnswer() && m.raiseAlarm()
 	if now >= r.overdueAt {
-		m.applyGrace(now)
+		m.postponeTimeout(now)
 	}
 	if now >= r.moveAt {
 		m.routes.RecordFailure(now, m.route)
 		m.move(r.candidate, m.generation+1)
 	}
 	if now < r.overdueAt {
-		return false
+		// One peer's late answers say nothing about the first hop, which all peers share.
+		return isNewAlarm && !m.account.Budget.isLate(now, r.dueAt)
 	}
 	m.endDeferral()
 	if !m.isAwaitingAnswer() {
@@ -243,18 +241,6 @@ func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 		m.probeRoutes(now)
 	}
 	return !isRouteProven
-}
-
-// applyGrace postpones a timeout in a late process, which must not add probes to its load. A few probes are no
-// load, and the grace is a multiple of the lateness, so the first timeouts of a few established streams are exempt.
-// A host gets no exemption, because its grace may also stand for a backlog at its egress.
-func (m *Machine) applyGrace(now clock.Instant) {
-	r, budget := &m.recovery, m.account.Budget
-	graceEnd := r.armedAt.Add(budget.Timers.Lateness.Grace(now))
-	isFirstTimeout := m.link == linkAttached && r.timeoutCount == 0 && r.overdueAt == r.dueAt && !r.isDeferred && m.sender.flightSize() > 0
-	if now < graceEnd && (m.isHost || !isFirstTimeout || !budget.takeGraceExemption(now)) {
-		r.overdueAt = min(graceEnd, now.Add(graceCheckInterval))
-	}
 }
 
 // isOpenFirstOverdue reports whether an open that took both routes has had exactly one timeout.

@@ -27,6 +27,7 @@ type environment struct {
 	links         *link.Table
 	probeCredit   liveness.Credit
 	tolerance     liveness.Tolerance
+	repairs       repairBudget
 	transitCredit transitCredit
 	lastRequestID uint64
 	closeTimes    closeTimes

@@ -2,8 +2,39 @@ package ingress
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
+
+const (
+	// While many answers are late, each segmentsPerExemption delivered segments let one repair pass at once, and so does time, at exemptionRate a second.
+	segmentsPerExemption = 64
+	exemptionRate        = 0.25
+	// A router's death hits a large share of the streams at once. exemptionBurst, and maxSavedExemptions of past traffic, pay for those.
+	exemptionBurst     = 16
+	maxSavedExemptions = 1024
+)
+
+// repairBudget bounds the repairs that an ingress forwards within its tolerance.
+type repairBudget struct {
+	credit       liveness.Credit
+	segmentCount uint
+}
+
+func (b *repairBudget) recordSegment() {
+	if b.segmentCount++; b.segmentCount%(segmentsPerExemption/liveness.SegmentsPerProbe) == 0 {
+		b.credit.RecordSegment(maxSavedExemptions)
+	}
+}
+
+// takeExemption keeps one for the second frame of a probe, because an answer on one route alone would move the stream.
+func (b *repairBudget) takeExemption(now clock.Instant, isFirst bool) bool {
+	if debt := b.credit.ComputeDebt(now, exemptionRate); debt >= exemptionBurst || isFirst && debt+1 >= exemptionBurst {
+		return false
+	}
+	b.credit.RecordProbe(now, exemptionRate)
+	return true
+}
 
 // repairState follows the copies and pings that a device has sent since the circuit last delivered a segment.
 type repairState struct {
@@ -16,7 +47,7 @@ type repairState struct {
 }
 
 // admitRepair reports whether a device's copy or ping may leave. Each device probes seldom, and knows only its own late answers.
-// This router sees those of all, so while many are late it drops what they send within its tolerance. They repeat it with backoff.
+// This router sees those of all, so while many are late it drops what they send within its tolerance and beyond its budget. They repeat it with backoff.
 func (c *circuit) admitRepair(now clock.Instant) bool {
 	t := c.client.ingress
 	if c.repair.firstAt == 0 {
@@ -24,7 +55,8 @@ func (c *circuit) admitRepair(now clock.Instant) bool {
 	}
 	index := c.listener.routes.findPath(c.path)
 	isRouteUsable := index >= 0 && c.listener.routes.routes[index].isUsable(now)
-	if t.mayBeQueued(now, c) || isRouteUsable && now.Sub(c.repair.firstAt) < t.tolerance.Grace(now) {
+	isTolerated := isRouteUsable && now.Sub(c.repair.firstAt) < t.tolerance.Grace(now)
+	if t.mayBeQueued(now, c) || isTolerated && (!c.isRouted || !t.repairs.takeExemption(now, !c.repair.isForwarded)) {
 		return false
 	}
 	c.repair.isForwarded = true
