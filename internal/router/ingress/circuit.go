@@ -64,6 +64,9 @@ func (c *Client) addCircuit(now clock.Instant, target *listener, channel, allowe
 		path: target.routes.routes[c.ingress.drawOpenRoute(now, target.routes)].path,
 	}
 	added.takeCredit(now)
+	if !target.hasCircuits() {
+		target.recordAnnouncement()
+	}
 	table.bySequence.Set(added.sequence, added)
 	c.ingress.countTransits(added.path, 1)
 	target.circuits = append(target.circuits, added)
@@ -266,10 +269,13 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 	if channel.Route != protocol.RouteLearned {
 		c.routeIndex = channel.Route
 	}
-	c.confirmedAt = now
+	if c.confirmedAt = now; flags&protocol.FlagBackground == 0 {
+		c.listener.deliveredAt = now
+	}
 	c.isAwaited = false
 	c.receivedBytes += uint64(len(segment))
 	t.probeCredit.RecordSegment(0)
+	t.repairs.recordSegment()
 	c.judgeAnswer(now, flags, path)
 	if !c.isRouted {
 		c.recordOpenAnswer(now, path)

@@ -105,6 +105,7 @@ func (t *Ingress) sweep(now clock.Instant) {
 	t.tickets.sweep(now)
 	t.removeExpiredLoads(now)
 	t.routes.sweep(now)
+	t.routes.announceChanges(now)
 }
 
 // probeIdleListeners finds a partition that no segment would show: one that has taken both routes of a listener, or every controller.

@@ -7,7 +7,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // listener is one host's listener, as seen from this ingress.
@@ -28,6 +27,10 @@ type listener struct {
 	// routes is from the last answer that listed the listener.
 	routes   *routeEntry
 	circuits []*circuit
+	// announcedPaths holds the routes that the listener was last told, by an announcement, an audit's reply or its first open.
+	announcedPaths [2]protocol.Path
+	// deliveredAt is when a segment last arrived that was not in the background class.
+	deliveredAt clock.Instant
 	// learnedPath is protocol.RouteLearned. It is offered to devices until learnedUntil.
 	learnedPath  protocol.Path
 	learnedUntil clock.Instant
@@ -43,15 +46,6 @@ func (l *listener) isUnreachable() bool { return l.monitor.state != listenerReac
 // listPaths returns both routes, and the path that the listener last chose for itself. Any of them may be empty.
 func (l *listener) listPaths() [3]protocol.Path {
 	return [...]protocol.Path{l.routes.routes[0].path, l.routes.routes[1].path, l.learnedPath}
-}
-
-// announceRoutes tells a listener with circuits of new routes, on each of paths. Otherwise a host whose
-// streams are idle would learn them only from a controller, or from an audit on an old route.
-func (l *listener) announceRoutes(now clock.Instant, paths []protocol.Path) {
-	message := &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_AuditReply{AuditReply: &wirev1.AuditReply{Routes: l.routes.encodeRoutes()}}}
-	for _, path := range paths {
-		l.sendMessage(now, protocol.FlagBackground, protocol.Header{Path: path, Binding: l.binding}, message)
-	}
 }
 
 func (l *listener) abortCircuits(now clock.Instant, reason *apiv1.Error) {

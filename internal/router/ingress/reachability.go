@@ -100,7 +100,8 @@ func (l *listener) awaitAnswer(now clock.Instant) {
 
 // probe tests the listener, its egresses and this router's links at once, unless a probe is not yet overdue.
 // Without credit it leaves that to the timer, or to the probes of the routes, which all listeners of lost egresses share.
-func (l *listener) probe(now clock.Instant) {
+// It leaves out pendingPaths.
+func (l *listener) probe(now clock.Instant, pendingPaths ...protocol.Path) {
 	monitor := &l.monitor
 	entry := l.routes
 	timeout := l.computeTimeout(now, l.routes.findLongestRoundTrip())
@@ -125,7 +126,9 @@ func (l *listener) probe(now clock.Instant) {
 		monitor.isProbed = true
 		entry.useDirectLinks(now)
 		for _, path := range l.listPaths() {
-			l.sendProbe(now, protocol.Header{Path: path, Binding: l.binding})
+			if !slices.Contains(pendingPaths, path) {
+				l.sendProbe(now, protocol.Header{Path: path, Binding: l.binding})
+			}
 		}
 	}
 	isUnexplained := monitor.state < listenerCutOff && !l.isRetained
@@ -177,10 +180,14 @@ func (l *listener) probeIfUnused(now clock.Instant) {
 }
 
 // reprobe follows news that may end the silence of a listener that is online, such as a new route.
-func (l *listener) reprobe(now clock.Instant) {
+// unchangedPaths get no second probe while their first may still be answered.
+func (l *listener) reprobe(now clock.Instant, unchangedPaths ...protocol.Path) {
 	if !l.isOffline() && l.monitor.firstProbeAt != 0 && l.monitor.lastProbeAt != now {
+		if !l.monitor.isProbed || now.Sub(l.monitor.lastProbeAt) >= l.computeTimeout(now, l.routes.findLongestRoundTrip()) {
+			unchangedPaths = nil
+		}
 		l.monitor.lastProbeAt = 0
-		l.probe(now)
+		l.probe(now, unchangedPaths...)
 	}
 }
 

@@ -123,6 +123,7 @@ func (t *Ingress) answerAudit(now clock.Instant, source *listener, flags protoco
 			source.sendMessage(now, 0, protocol.Header{Path: path, Binding: source.binding}, correction)
 		}
 		reply.Routes = source.routes.encodeRoutes()
+		source.recordAnnouncement()
 	}
 	return reply
 }

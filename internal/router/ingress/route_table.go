@@ -46,6 +46,8 @@ type routeTable struct {
 	slowLinks map[protocol.Hop]clock.Instant
 	// detours holds the entries that cross a slow link, or wait for the return of one.
 	detours entrySet
+	// unannounced holds the entries that have changed since the last sweep.
+	unannounced entrySet
 	// noticedAt holds when a router last reported each of its own, for downTime.
 	noticedAt map[protocol.Hop]clock.Instant
 }
@@ -82,7 +84,7 @@ func (t *routeTable) acquire(key routeKey, user *listener) *routeEntry {
 	entry := t.entries.Get(key)
 	if entry == nil {
 		entry = &routeEntry{table: t, key: key, requestedAt: -clock.Instant(downTime)}
-		entry.announcement.Fire = entry.announce
+		entry.announcement.Fire = entry.announceUrgently
 		t.entries.Set(key, entry)
 		t.byRouter.setRouters(entry, entry.listRouters())
 	}
@@ -95,6 +97,7 @@ func (e *routeEntry) release(user *listener) {
 		e.table.entries.Delete(e.key)
 		e.table.byRouter.setRouters(e, nil)
 		e.table.detours.Delete(e)
+		e.table.unannounced.Delete(e)
 		e.table.refreshes.Remove(e)
 	}
 }

@@ -84,11 +84,9 @@ type routeEntry struct {
 	isRedundant bool
 	// requestedAt is when a replacement was last asked for. answeredAt is when a request was last answered, or a ticket replaced the routes.
 	requestedAt, answeredAt clock.Instant
-	// announcement tells the listeners that a route has changed, no sooner than nextAnnounceAt.
+	// announcement tells the listeners that cannot wait for a sweep, no sooner than nextAnnounceAt.
 	announcement   clock.Timer
 	nextAnnounceAt clock.Instant
-	// announcedPaths holds the paths of routes as of the last announcement.
-	announcedPaths [2]protocol.Path
 	// isSuspect says that the egresses may have failed with a link of this router, so early data waits for a probe.
 	// noticeDueAt is when controllers will have announced that, or 0. Until then the entry keeps its other route.
 	isSuspect   bool
@@ -168,8 +166,8 @@ func (e *routeEntry) encodeRoutes() (encoded []*wirev1.Route) {
 }
 
 // listPaths returns the paths of both routes, of which either may be empty.
-func (e *routeEntry) listPaths() []protocol.Path {
-	return []protocol.Path{e.routes[0].path, e.routes[1].path}
+func (e *routeEntry) listPaths() [2]protocol.Path {
+	return [2]protocol.Path{e.routes[0].path, e.routes[1].path}
 }
 
 // findPath returns the index of the route with path, or -1.
@@ -207,7 +205,7 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 			added = append(added, replacement)
 		}
 	}
-	previous := [2]protocol.Path{e.routes[0].path, e.routes[1].path}
+	previous := e.listPaths()
 	sharesEgress := func(current, replacement route) bool {
 		return current.path.Len() > 0 && current.path.Destination() == replacement.path.Destination()
 	}
@@ -232,17 +230,17 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 			e.detour.formerPath = path
 		}
 	}
-	if previous != [2]protocol.Path{e.routes[0].path, e.routes[1].path} {
-		e.handleChange(now)
+	if previous != e.listPaths() {
+		e.handleChange(now, previous[:]...)
 	}
 }
 
 // handleChange also announces a route that is only faster, since the ingress no longer notices a failure of the one that it replaced.
-func (e *routeEntry) handleChange(now clock.Instant) {
+func (e *routeEntry) handleChange(now clock.Instant, previousPaths ...protocol.Path) {
 	e.updateIndex()
-	e.table.Timers.ScheduleBy(&e.announcement, max(now, e.nextAnnounceAt))
+	e.scheduleAnnouncement(now)
 	for _, user := range e.users.Values() {
-		user.reprobe(now)
+		user.reprobe(now, previousPaths...)
 		if user.isListed {
 			user.service.announceIfOffered(user.binding)
 		}
@@ -259,26 +257,12 @@ func (e *routeEntry) updateIndex() {
 	}
 }
 
-// announce runs at most once a sweepInterval, because lateness makes links flap, and a message for each listener would add to it.
-// A listener needs a new route only if that route delivers, so the old ones carry the news only if there is no new one.
-func (e *routeEntry) announce(now clock.Instant) {
-	paths := slices.DeleteFunc(e.listPaths(), func(path protocol.Path) bool {
-		return path.Len() == 0 || slices.Contains(e.announcedPaths[:], path)
-	})
-	if copy(e.announcedPaths[:], e.listPaths()); len(paths) == 0 {
-		paths = e.listPaths()
-	}
-	for _, user := range e.users.Values() {
-		if user.hasCircuits() && !user.isRetained {
-			e.nextAnnounceAt = now.Add(sweepInterval)
-			user.announceRoutes(now, paths)
-		}
-	}
-}
-
 // failRoute keeps segments off a route, and asks for a replacement.
 func (e *routeEntry) failRoute(now clock.Instant, index int) {
 	e.routes[index].downUntil = now.Add(downTime)
+	if e.table.unannounced.Has(e) {
+		e.scheduleAnnouncement(now)
+	}
 	// New routes to suspect egresses would restart the probes that test them, and are wasted if they have failed.
 	if e.noticeDueAt == 0 || !e.routes[1-index].isUsable(now) {
 		e.requestRoutes(now)

@@ -49,7 +49,7 @@ func (e *routeEntry) useSpareRoutes(now clock.Instant) {
 // A controller's route that has lost only its last link stays, since the egress is the likely cause.
 func (e *routeEntry) replaceBrokenRoutes(now clock.Instant) {
 	t := e.table
-	hasChanged := false
+	previous := e.listPaths()
 	for index, current := range e.routes {
 		lostIndex := t.findLostLink(now, current.path)
 		if lostIndex == 0 || current.displaced != nil || !current.isUnconfirmed && lostIndex == current.path.Len()-1 {
@@ -57,12 +57,11 @@ func (e *routeEntry) replaceBrokenRoutes(now clock.Instant) {
 		}
 		if spares := t.listSpareRoutes(now, current); len(spares) > 0 {
 			e.routes[index] = slices.MinFunc(spares, func(a, b route) int { return t.compareSpareRoutes(a, b, e.routes[1-index].path) })
-			hasChanged = true
 		}
 	}
-	if hasChanged {
+	if previous != e.listPaths() {
 		e.isRedundant = false
-		e.handleChange(now)
+		e.handleChange(now, previous[:]...)
 		// Nothing else would show an idle entry that a link beyond the first is down.
 		for _, user := range e.users.Select((*listener).hasCircuits) {
 			user.probeIfUnused(now)

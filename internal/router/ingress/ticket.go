@@ -246,7 +246,7 @@ func (l *listener) storePermission(now clock.Instant, listed *wirev1.TicketListe
 			previous.release(l)
 		}
 		if l.hasCircuits() {
-			l.announceRoutes(now, l.routes.listPaths())
+			l.routes.scheduleAnnouncement(now)
 		}
 	}
 }
