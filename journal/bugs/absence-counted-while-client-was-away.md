@@ -8,5 +8,5 @@
 
 **Fix:** The timeout applies only once the check just before it has found the host offline again. The absence starts anew if the connection that first reported it has ended. Otherwise the stream waits as long as for any circuit.
 
-**Tests:** `TestAbsenceOfHostDoesNotCountWhileClientIsAway`. `TestTransientFaultsResetNoResumableStream` checks the general promise under random faults, but its 200 first seeds had not met this sequence.
-With resets of a host's connections among its faults, 3 of those seeds showed [the open bug](reset-counts-as-exit.md).
+**Tests:** `TestAbsenceOfHostDoesNotCountWhileClientIsAway`. `TestTransientFaultsResetNoStreamAndDenyNoDial` checks the general promise under random faults, and has found [more such resets](transient-faults-reset-streams.md).
+With resets of a host's connections among its faults, 3 of 200 seeds showed [the open bug](reset-counts-as-exit.md).

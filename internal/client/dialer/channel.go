@@ -199,6 +199,13 @@ func (c *Channel) needsCircuit() bool {
 
 // HandleOverdue implements endpoint.Owner.
 func (c *Channel) HandleOverdue(now clock.Instant) {
+	if c.attachment != nil && c.isResumable() && now.Sub(c.stream.GetSilenceStart(now)) >= protocol.AuditTimeout {
+		// The ingress has closed the circuit by now, but its notice may be lost. The stream's own timeout would follow.
+		c.lostAt = cmp.Or(c.lostAt, c.stream.GetSilenceStart(now))
+		c.sendClose(0, nil)
+		c.handleLoss(now)
+		return
+	}
 	if c.stream.IsTimeoutPostponed() && (c.attachment == nil || c.attachment.IsLate()) {
 		return
 	}
@@ -290,13 +297,12 @@ func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags p
 		c.lostAt = 0
 		c.route.RoundTrip = max(now.Sub(c.attachedAt)-c.attachment.Latency().Minimum(), time.Microsecond)
 		c.remote.retry.Reset()
-		c.remote.absentAt = 0
 		c.attachment.RecordAnswer()
 	} else if pause := now.Sub(c.receivedAt); pause >= routerselect.OverdueMargin && flags&protocol.FlagUrgent == 0 {
 		c.period = pause
 		c.burstLength = 0
 	}
-	c.receivedAt = now
+	c.receivedAt, c.remote.absentAt = now, 0
 	c.recordForwarding(now)
 	// Answers to probes, such as those to both copies of a resumption, announce no further segment.
 	if flags&protocol.FlagUrgent == 0 {
@@ -416,6 +422,11 @@ func (c *Channel) handleLoss(now clock.Instant) {
 // requestCircuit adds the stream to the next batch that moves to the ingress. Circuits end in bursts, which the timer
 // turns into one reconcile.
 func (c *Channel) requestCircuit(now clock.Instant) {
+	if r := c.remote; r.absentAt != 0 && !r.isMoving() && c.dial == nil {
+		// Only waiting streams follow the listener's state, so it may have returned since.
+		r.absentAt = 0
+		r.retry.Reset()
+	}
 	c.remote.moving.Set(c, c)
 	c.remote.target.resumeSteps()
 	c.dialer().WakeBy(now)

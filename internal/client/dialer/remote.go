@@ -121,7 +121,7 @@ func (r *remote) reconcile(now clock.Instant) {
 	resolve := &wirev1.Resolve{Service: r.target.name, Host: r.target.host, Binding: r.Binding, NeedsProbe: needsProbe, WatchesOffer: true}
 	ingress.SendResolve(now, &r.retry, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		r.target.applyOffer(now, offer, err)
-		if err == nil && needsProbe && !offer.GetIsProbeAnswered() {
+		if err == nil && (offer.GetLacksRoute() || needsProbe && !offer.GetIsProbeAnswered()) {
 			err = r.newSilenceError()
 		} else if err == nil {
 			err = r.resume(now, ingress)
@@ -177,11 +177,13 @@ func (r *remote) resume(now clock.Instant, ingress *routerselect.Attachment) err
 // can confirm it, or the device has been away. isWatched says that the ingress has sent a Reachability, and so will announce the listener's return.
 func (r *remote) recordFailure(now clock.Instant, ingress *routerselect.Attachment, err error, isWatched bool) {
 	if errors.Is(err, apierror.NoTerminator) || isWatched {
-		r.absenceCause, r.absenceConfirmedAt = err, now
-		if r.absentAt == 0 || r.absenceSource.IsClosed() {
+		// An earlier silence counts toward absenceTimeout only within one check, and not against resume_timeout_ms.
+		isNewlyOffline := errors.Is(err, apierror.NoTerminator) && !errors.Is(r.absenceCause, apierror.NoTerminator)
+		if r.absentAt == 0 || r.absenceSource.IsClosed() || isNewlyOffline && (r.hasHadLastCheck() || r.isResumable()) {
 			r.absentAt, r.absenceSource = now, ingress
 			r.retry.Reset()
 		}
+		r.absenceCause, r.absenceConfirmedAt = err, now
 	} else if errors.Is(err, apierror.Unavailable) {
 		r.absentAt = 0
 	}
@@ -193,6 +195,10 @@ func (r *remote) recordFailure(now clock.Instant, ingress *routerselect.Attachme
 			r.retry.BackgroundAt = lastCheckAt
 		}
 	}
+}
+
+func (r *remote) hasHadLastCheck() bool {
+	return r.absenceConfirmedAt.Sub(r.absentAt) >= lastCheckDelay
 }
 
 // hasAlternative reports whether another listener could serve a dial that gives up on this one.
@@ -224,8 +230,7 @@ func (c *Channel) selectAbsenceTimeout() time.Duration {
 	if c.dial != nil && (!c.dial.isCommitted() || c.remote.hasAlternative(c.dial.excluded)) {
 		return 0
 	}
-	isConfirmed := errors.Is(c.remote.absenceCause, apierror.NoTerminator) && c.remote.absenceConfirmedAt.Sub(c.remote.absentAt) >= lastCheckDelay
-	if isConfirmed && !c.mayHostSleep() {
+	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) && c.remote.hasHadLastCheck() && !c.mayHostSleep() {
 		return absenceTimeout
 	}
 	return c.computeDetachedTimeout()
@@ -235,9 +240,13 @@ func (c *Channel) selectAbsenceTimeout() time.Duration {
 // A host that has come back with another listener has lost the stream.
 func (c *Channel) mayHostSleep() bool {
 	r := c.remote
-	isResumable := c.dial == nil && protocol.ComputeResumeExtension(r.resumeTimeoutMs) > 0
-	return isResumable && r.HostName != "" && !r.hasAlternative(nil)
+	return c.isResumable() && r.HostName != "" && !r.hasAlternative(nil)
 }
+
+// isResumable reports whether the service extends the time for which its streams wait.
+func (r *remote) isResumable() bool { return protocol.ComputeResumeExtension(r.resumeTimeoutMs) > 0 }
+
+func (c *Channel) isResumable() bool { return c.dial == nil && c.remote.isResumable() }
 
 // computeDetachedTimeout returns how long the stream waits for a circuit, which is at least as long as its host does.
 func (c *Channel) computeDetachedTimeout() time.Duration {

@@ -7,14 +7,11 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxBeaconAge bounds how long a router can replay a login proof. It is twice
-// the longest keepalive interval, at which a device hears a new beacon.
-const maxBeaconAge = 2 * time.Minute
-
-// verifiedBeacon is a key of Authority.beacons, which holds those of the last maxBeaconAge.
+// verifiedBeacon is a key of Authority.beacons, which holds those of the last protocol.MaxBeaconAge.
 // Only controllers sign beacons, twice a second each, which bounds its size.
 type verifiedBeacon struct {
 	timeMs    int64
@@ -36,8 +33,8 @@ func (a *Authority) verifyBeacon(state *State, beacon *wirev1.Beacon) error {
 	if len(beacon.GetSignature()) != ed25519.SignatureSize {
 		return state.NewError(apierror.Unauthenticated, "the login has no signed beacon")
 	}
-	if offset := state.Status.ClusterTime.Sub(time.UnixMilli(beacon.TimeMs)).Abs(); offset > maxBeaconAge {
-		return state.NewError(apierror.Unauthenticated, "the beacon is not recent: offset=%s limit=%s", offset, maxBeaconAge)
+	if offset := state.Status.ClusterTime.Sub(time.UnixMilli(beacon.TimeMs)).Abs(); offset > protocol.MaxBeaconAge {
+		return state.NewError(apierror.Unauthenticated, "the beacon is not recent: offset=%s limit=%s", offset, protocol.MaxBeaconAge)
 	}
 	key := token.KeyID{Controller: ids.Controller(beacon.ControllerId), Key: beacon.KeyId}
 	publicKey := state.Snapshot.SigningKey(key.Controller, key.Key)
@@ -52,7 +49,7 @@ func (a *Authority) verifyBeacon(state *State, beacon *wirev1.Beacon) error {
 		return state.NewError(apierror.Unauthenticated, "the beacon has an invalid signature")
 	}
 	for cached := range a.beacons.Range {
-		if state.Status.ClusterTime.Sub(time.UnixMilli(cached.(verifiedBeacon).timeMs)) > maxBeaconAge {
+		if state.Status.ClusterTime.Sub(time.UnixMilli(cached.(verifiedBeacon).timeMs)) > protocol.MaxBeaconAge {
 			a.beacons.Delete(cached)
 		}
 	}

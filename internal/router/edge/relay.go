@@ -63,6 +63,8 @@ func (d *Device) relayLogin(now clock.Instant, requestID uint64, request *wirev1
 		if login := reply.GetLogin(); login != nil {
 			d.client.HandleLogin(now, login)
 			login.Confirmation = nil
+		} else if apierror.Code(reply.GetError().GetCode()) == apierror.Unauthenticated {
+			reply = d.replaceOutdatedBeacon(request.Beacon, reply)
 		}
 		d.forwardReply(requestID, reply)
 		held := d.heldResolves
@@ -74,6 +76,18 @@ func (d *Device) relayLogin(now clock.Instant, requestID uint64, request *wirev1
 	}
 	d.loginCount++
 	d.relay(now, requestID, call)
+}
+
+// replaceOutdatedBeacon returns refusal, unless the age of beacon may have caused it. After an outage this router may have given
+// the device that beacon just now, and a denial would reset the device's streams. It then sends a new one, and returns UNAVAILABLE.
+func (d *Device) replaceOutdatedBeacon(beacon *wirev1.Beacon, refusal *wirev1.ControllerMessage) *wirev1.ControllerMessage {
+	welcome := d.server.newWelcome()
+	offset := time.UnixMilli(welcome.Beacon.GetTimeMs()).Sub(time.UnixMilli(beacon.GetTimeMs())).Abs()
+	if beacon == nil || welcome.Beacon == nil || offset < protocol.MaxBeaconAge/2 {
+		return refusal
+	}
+	d.sendWelcome(0, welcome)
+	return controllers.NewErrorReply(apierror.ToProto(apierror.New(apierror.Unavailable, "the login's beacon is outdated: offset=%s", offset)))
 }
 
 func (d *Device) forwardReply(requestID uint64, reply *wirev1.ControllerMessage) {

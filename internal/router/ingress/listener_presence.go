@@ -34,8 +34,11 @@ func (p *listenerPresence) isOffline() bool { return !p.isListed || p.isRetained
 
 // isOffered reports whether the ticket lists the listener, it has not expired, it has a route, and its host is not blocked.
 func (l *listener) isOffered() bool {
-	hasRoute := l.routes.routes[0].path.Len()+l.routes.routes[1].path.Len() > 0
-	return l.isListed && hasRoute && l.service.cache.nowMs < l.expiryMs && !l.pool.IsBlocked(l.host)
+	return l.isListed && l.hasRoute() && l.service.cache.nowMs < l.expiryMs && !l.pool.IsBlocked(l.host)
+}
+
+func (l *listener) hasRoute() bool {
+	return l.routes.routes[0].path.Len()+l.routes.routes[1].path.Len() > 0
 }
 
 func (l *listener) hasOnlyOfflineRecords() bool {

@@ -32,6 +32,8 @@ func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Bindin
 	if len(cached.unreachable) > 0 || binding != 0 && !cached.canOffer(binding) {
 		cached.watchers.Set(c, c)
 		offer.Reachability = cached.describeReachability()
+		named := cached.cache.listeners[binding]
+		offer.LacksRoute = named != nil && named.service == cached && !named.isOffline() && !named.hasRoute()
 		if binding != 0 && cached.host != "" {
 			cached.addStreamWatcher(now)
 		}

@@ -292,7 +292,8 @@ func (l *listener) hasExited() bool {
 			return false
 		}
 	}
-	return l.monitor.state == listenerAbsent
+	// Without a route no egress has said anything.
+	return l.monitor.state == listenerAbsent && (l.host == 0 || l.hasRoute())
 }
 
 // classifySilence explains an overdue probe. A silent egress counts only if the first

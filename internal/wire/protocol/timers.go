@@ -58,3 +58,7 @@ const (
 func ComputeResumeExtension(resumeTimeoutMs uint32) time.Duration {
 	return max(0, min(time.Duration(resumeTimeoutMs)*time.Millisecond, MaxResumeTimeout)-ResumeTimeout)
 }
+
+// MaxBeaconAge bounds how long a router can replay a login proof. It is twice
+// the longest keepalive interval, at which a device hears a new beacon.
+const MaxBeaconAge = 2 * time.Minute

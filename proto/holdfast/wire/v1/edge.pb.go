@@ -1111,8 +1111,10 @@ type Offer struct {
 	IsWatched bool `protobuf:"varint,5,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
 	// As in the newest ServiceStatement of the ingress. It is not signed, because it only decides how long the device itself waits.
 	ResumeTimeoutMs *uint32 `protobuf:"varint,135,opt,name=resume_timeout_ms,json=resumeTimeoutMs,proto3,oneof" json:"resume_timeout_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The listener that the Resolve has named is online, and is omitted because the ingress has no route to it.
+	LacksRoute    bool `protobuf:"varint,136,opt,name=lacks_route,json=lacksRoute,proto3" json:"lacks_route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
@@ -1199,6 +1201,13 @@ func (x *Offer) GetResumeTimeoutMs() uint32 {
 		return *x.ResumeTimeoutMs
 	}
 	return 0
+}
+
+func (x *Offer) GetLacksRoute() bool {
+	if x != nil {
+		return x.LacksRoute
+	}
+	return false
 }
 
 // ResumeTimeoutChanged brings a new Offer.resume_timeout_ms to a device that has a circuit to the service.
@@ -2009,7 +2018,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"needsProbe\x12#\n" +
 	"\rwatches_offer\x18\r \x01(\bR\fwatchesOffer\x12.\n" +
 	"\x12accepts_successors\x18\xb4\x01 \x01(\bR\x11acceptsSuccessors\x12\x12\n" +
-	"\x04host\x18} \x01(\tR\x04host\"\xea\x02\n" +
+	"\x04host\x18} \x01(\tR\x04host\"\x8c\x03\n" +
 	"\x05Offer\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +
@@ -2020,7 +2029,9 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x11is_probe_answered\x18P \x01(\bR\x0fisProbeAnswered\x12\x1d\n" +
 	"\n" +
 	"is_watched\x18\x05 \x01(\bR\tisWatched\x120\n" +
-	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rH\x00R\x0fresumeTimeoutMs\x88\x01\x01B\x14\n" +
+	"\x11resume_timeout_ms\x18\x87\x01 \x01(\rH\x00R\x0fresumeTimeoutMs\x88\x01\x01\x12 \n" +
+	"\vlacks_route\x18\x88\x01 \x01(\bR\n" +
+	"lacksRouteB\x14\n" +
 	"\x12_resume_timeout_ms\"u\n" +
 	"\x14ResumeTimeoutChanged\x12\x1d\n" +
 	"\n" +

@@ -457,6 +457,7 @@ func (m *Offer) CloneVT() *Offer {
 	r.Reachability = m.Reachability.CloneVT()
 	r.IsProbeAnswered = m.IsProbeAnswered
 	r.IsWatched = m.IsWatched
+	r.LacksRoute = m.LacksRoute
 	if rhs := m.Listeners; rhs != nil {
 		tmpContainer := make([]*OfferedListener, len(rhs))
 		for k, v := range rhs {
@@ -1771,6 +1772,9 @@ func (this *Offer) EqualVT(that *Offer) bool {
 		return false
 	}
 	if p, q := this.ResumeTimeoutMs, that.ResumeTimeoutMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.LacksRoute != that.LacksRoute {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3463,6 +3467,18 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksRoute {
+		i--
+		if m.LacksRoute {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ResumeTimeoutMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ResumeTimeoutMs))
 		i--
@@ -4887,6 +4903,9 @@ func (m *Offer) SizeVT() (n int) {
 	}
 	if m.ResumeTimeoutMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ResumeTimeoutMs))
+	}
+	if m.LacksRoute {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7870,6 +7889,26 @@ func (m *Offer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ResumeTimeoutMs = &v
+		case 136:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRoute", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRoute = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
