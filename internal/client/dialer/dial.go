@@ -401,6 +401,9 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 	if isHostDenial(err) {
 		err = &apierror.Error{Code: apierror.Unavailable, Message: "the host has lost its permission", Reason: apiv1.ErrorReason_ERROR_REASON_HOST_FORBIDDEN}
 	}
+	if d.Host != "" && apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_TARGET_UNHEALTHY) {
+		err = d.newUnhealthyHostError()
+	}
 	open := d.recordFailure(now, err)
 	decision := classifyFailure(open)
 	if decision.isCachedDenial {

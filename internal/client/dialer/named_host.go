@@ -64,6 +64,13 @@ func isOfflineError(err error) bool {
 	return apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_HOST_OFFLINE)
 }
 
+// newUnhealthyHostError replaces the host's own refusal, which only a ticket from before its failure leads to, by a controller's code.
+func (d *dial) newUnhealthyHostError() error {
+	err := apierror.New(apierror.NoTerminator, "host %q of service %q takes no connections: its target fails its health check", d.Host, d.target.name)
+	err.Reason = apiv1.ErrorReason_ERROR_REASON_TARGET_UNHEALTHY
+	return err
+}
+
 // failOpensIfOffline ends the unanswered opens if err, the outcome of a resolve, says that their named host is offline. Their dials ask again.
 func (t *target) failOpensIfOffline(now clock.Instant, err error) {
 	if !isOfflineError(err) {

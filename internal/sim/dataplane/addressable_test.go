@@ -399,6 +399,22 @@ func TestServiceBecomesAddressableAndOrdinaryAgain(t *testing.T) {
 	}
 }
 
+// Nothing announces the health of a named host, so the cached ticket leads to the host's own refusal.
+func TestDialToUnhealthyNamedHostGetsNoTerminator(t *testing.T) {
+	for _, hasController := range []bool{true, false} {
+		s := newAddressableScript(t)
+		s.expectHostRequest(s.host, time.Second)
+		if !hasController {
+			s.startFullOutage()
+		}
+		s.host.runStep(func(now clock.Instant) { s.host.listener.SetHealthy(now, false) })
+		s.runFor(10 * time.Second)
+		if failed := s.dialAndWait(s.client, pattern{hostName: s.host.name, failsOnRefusal: true}); !errors.Is(failed.dialError, apierror.NoTerminator) {
+			t.Errorf("has_controller=%t: error = %v, expected NO_TERMINATOR", hasController, failed.dialError)
+		}
+	}
+}
+
 // The second dial makes the ingress list the stream's listener in another ticket.
 func TestEditOfAddressableKeepsOpenStream(t *testing.T) {
 	for _, isAddressable := range []bool{false, true} {
