@@ -12,6 +12,7 @@
 
 **Without quorum.** Neighbors at first offered only current controllers, so two routers that reached different survivors still shared none. They now offer any controller whose lease allows dials.
 To keep a fire free of polling, the query names the controllers that the router reaches, and the neighbor holds it until it has another. That also ends the query and answer every 5 s beside a minority that has quorum.
+A tester (a model) saw a router wait 11 s for a controller after a cut that followed a loss of quorum: it had dropped an offer while its silent direct connection still existed. It now keeps that offer, and repeats a query whose controller it has lost. In the simulation that wait was 8 to 12 s, and is under 8 s (`TestCutAfterLossOfQuorumDelaysNoProxy`).
 The check of lasting faults counts a controller behind a neighbor as reached.
 
 **Not fixed:** A router asks only the neighbors that it dials, and they offer only their direct connections. In the planned topology an edge router dials transit routers of three regions, so that matters only if all of those are cut off from the other router's controllers too.

@@ -1,7 +1,7 @@
 # Transient faults reset streams that should have outlasted them
 
 **Found by:** a model, with a new check in the data plane simulation. No device exits, no access is removed, and each fault ends within the streams' timeouts, so no stream may be reset and no dial denied.
-The earlier random runs allowed any reset once several faults overlapped. The cases below showed in about 1 of 300 seeds each, or less often, and have not been run on real processes.
+The earlier random runs allowed any reset once several faults overlapped. The cases below showed in about 1 of 300 seeds each, or less often, and only the last has been run on real processes, by a tester (a model) who found it too.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -182,7 +182,10 @@ func (p *Pool) TakeProxy(now clock.Instant) (_ Proxy, isFound bool) {
 		}
 	}
 	isNeeded := p.NeedsProxy(now) && !p.IsDuplicate()
-	p.proxies = slices.DeleteFunc(p.proxies, func(proxy Proxy) bool { return !isNeeded || p.findSession(proxy.Controller) != nil })
+	p.proxies = slices.DeleteFunc(p.proxies, func(proxy Proxy) bool {
+		// An offer outlasts a silent connection, which may be about to end.
+		return !isNeeded || p.hasResponsive(func(session *Session) bool { return session.id == proxy.Controller })
+	})
 	if len(p.proxies) == 0 {
 		p.offeredAt = nil
 		return Proxy{}, false
@@ -192,7 +195,8 @@ func (p *Pool) TakeProxy(now clock.Instant) (_ Proxy, isFound bool) {
 	for _, proxy := range p.proxies {
 		offeredAt[proxy.Controller] = cmp.Or(p.offeredAt[proxy.Controller], now)
 		// A controller that has just returned would otherwise get two connections from many routers.
-		if directCount == 0 && proxy.isCurrent || now.Sub(offeredAt[proxy.Controller]) >= NeighborInterval {
+		isDue := directCount == 0 && proxy.isCurrent || now.Sub(offeredAt[proxy.Controller]) >= NeighborInterval
+		if isDue && p.findSession(proxy.Controller) == nil {
 			candidates = append(candidates, proxy)
 		}
 	}

@@ -57,7 +57,7 @@ func (n *Node) superviseNeighbors(now clock.Instant) {
 			n.sendToNeighbor(now, exchange.peer, &wirev1.CircuitMessage{NeighborQuery: &wirev1.NeighborQuery{NeedsTime: true}})
 		}
 		if n.Pool.IsQueryOutdated(exchange.sentQuery) {
-			exchange.sentQuery, exchange.nextQueryAt = nil, min(exchange.nextQueryAt, now.Add(controllers.NeighborInterval))
+			exchange.sentQuery, exchange.nextQueryAt = nil, exchange.nextQueryAt.Add(controllers.NeighborInterval-queryTimeout)
 		}
 		// Only the end that dials a link knows the other's address.
 		if needsController && now >= exchange.nextQueryAt && n.Links.Dials(exchange.peer) {

@@ -158,6 +158,21 @@ func TestRoutersThatReachDifferentSurvivorsFindNewHost(t *testing.T) {
 	}
 }
 
+// The router's query precedes the end of its direct connections, and either lists them or is answered before that end.
+func TestCutAfterLossOfQuorumDelaysNoProxy(t *testing.T) {
+	for delay := time.Duration(0); delay < 6*time.Second; delay += 500 * time.Millisecond {
+		s := newScript(t, enableProxies)
+		endIsolations := []func(){s.controllers[0].isolate(), s.controllers[1].isolate()}
+		s.runFor(3*time.Second + delay)
+		s.cut(s.listRouters(1), s.listProcesses(isController), false)
+		for _, endIsolation := range endIsolations {
+			endIsolation()
+		}
+		s.runFor(3 * time.Second)
+		s.waitUntil("the router has a controller within 8 s of the cut", 5*time.Second, s.findRouter(1).node.Pool.IsAvailable)
+	}
+}
+
 func TestReturnOfControllersCausesNoProxyAttempt(t *testing.T) {
 	s := newScript(t, enableProxies)
 	controllers := s.listProcesses(isController)
