@@ -66,6 +66,8 @@ func (r Request) ExcludeDelay(delay time.Duration) Request {
 // NewCredit returns an idle Credit. path names the way to the server in refusals and in its Load.
 func NewCredit(path string) *Credit {
 	created := &Credit{queue: newQueue(path, maxAnswerGap), path: path, limit: initialCredit, heldCounts: map[uint64]int{}}
+	// Only answers advance the progress clock, so it stops when the server goes silent.
+	created.maxWait = LateOpenTimeout
 	created.level.refusalIdleDelay = refusalFeedbackDelay
 	return created
 }

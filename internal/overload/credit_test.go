@@ -1,9 +1,11 @@
 package overload
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
@@ -36,6 +38,29 @@ func TestCreditOfLostRequestsBlocksNothingForever(t *testing.T) {
 	}
 	if probeCount := len(*sent) - initialCredit; probeCount != 10 {
 		t.Errorf("probe_count=%d, expected 10", probeCount)
+	}
+}
+
+func TestTasksThatWaitForSilentServerAreShedInTime(t *testing.T) {
+	const taskCount = 500
+	start := clock.Instant(time.Hour)
+	c, _ := newExhaustedCredit(start, 0)
+	startedCount, shedCount := 0, 0
+	for index := range taskCount {
+		c.Enqueue(start, Task{Key: uint64(index % 20), Timeout: LateOpenDelay, LateTimeout: LateOpenTimeout, Run: func(now clock.Instant, refusal error) {
+			switch wait := now.Sub(start); {
+			case refusal == nil && wait < LateOpenTimeout:
+				startedCount++
+			case errors.Is(refusal, apierror.Overloaded) && wait == LateOpenTimeout:
+				shedCount++
+			}
+		}})
+	}
+	for now := c.Deadline(start); now != clock.Never; now = c.Deadline(now) {
+		c.Advance(now)
+	}
+	if startedCount+shedCount != taskCount || shedCount == 0 {
+		t.Errorf("started_count=%d before %s and shed_count=%d then, expected %d together", startedCount, LateOpenTimeout, shedCount, taskCount)
 	}
 }
 

@@ -53,8 +53,8 @@ type Task struct {
 	// Run is called once. If refusal is not nil, the task was shed, and must only tell its source.
 	Run func(now clock.Instant, refusal error)
 
-	// queuedAt is on the queue's progressClock.
-	queuedAt clock.Instant
+	// queuedAt is on the queue's progressClock, and arrivedAt is the same instant in real time.
+	queuedAt, arrivedAt clock.Instant
 }
 
 // NewRefusableTask returns a task that is shed after RefusalTimeout only if the server is full.
@@ -69,6 +69,8 @@ type queue struct {
 	isLateTurn   bool
 	progress     progressClock
 	level        Level
+	// maxWait, unless it is 0, is the real time after which any task is shed.
+	maxWait time.Duration
 }
 
 // newQueue returns the queue of a server that has stalled if two of its steps are over maxGap apart.
@@ -89,7 +91,7 @@ func (q *queue) Enqueue(now clock.Instant, task Task) {
 		task.Run(now, q.newRefusal("waiting_source_count=%d, limit=%d", q.recent.KeyCount(), limit))
 		return
 	}
-	task.queuedAt = q.progress.now
+	task.queuedAt, task.arrivedAt = q.progress.now, now
 	q.pushTask(now, &q.recent, task)
 }
 
@@ -109,6 +111,8 @@ func (q *queue) startTask(now clock.Instant, shedBudget *int) bool {
 			tasks = &q.late
 		}
 		switch task, _ := tasks.Pop(); {
+		case q.maxWait > 0 && now.Sub(task.arrivedAt) >= q.maxWait:
+			task.Run(now, q.newTimeoutRefusal(now.Sub(task.arrivedAt), q.maxWait))
 		case q.isExpired(task):
 			*shedBudget--
 			q.shedTask(now, task)
@@ -139,7 +143,11 @@ func (q *queue) selectTimeout(task Task) time.Duration {
 func (q *queue) isExpired(task Task) bool { return q.measureWait(task) >= q.selectTimeout(task) }
 
 func (q *queue) shedTask(now clock.Instant, task Task) {
-	task.Run(now, q.newRefusal("the request waited for queue_delay=%s, limit=%s", q.measureWait(task).Round(time.Millisecond), q.selectTimeout(task)))
+	task.Run(now, q.newTimeoutRefusal(q.measureWait(task), q.selectTimeout(task)))
+}
+
+func (q *queue) newTimeoutRefusal(wait, limit time.Duration) error {
+	return q.newRefusal("the request waited for queue_delay=%s, limit=%s", wait.Round(time.Millisecond), limit)
 }
 
 func (q *queue) shedExpiredTasks(now clock.Instant, key uint64) {
