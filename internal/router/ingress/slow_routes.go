@@ -14,12 +14,15 @@ import (
 
 // A route is slow if it crosses a link or a router that has scored as slow where it is measured, or if its own probes are late.
 // It is avoided while the entry's other route is not slow and not much longer. Slowness never fails a route.
+// Listeners that have only slow routes rank as slow ones.
 
 const (
 	// maxNoticeCount bounds routeTable.noticedAt.
 	maxNoticeCount = 64
 	// detourDelay lets the other reports of a common cause arrive, while the entry's other route serves.
 	detourDelay = 2 * time.Second
+	// demotionDelay lets the answer to a request for a detour arrive, which keeps the dials at their listeners.
+	demotionDelay = 250 * time.Millisecond
 	// avoidedProbeInterval is the least time between two probes of an avoided route.
 	avoidedProbeInterval = 4 * score.ProbeInterval
 )
@@ -80,7 +83,7 @@ func (t *routeTable) setSlowLinks(now clock.Instant, current linkSet) {
 		t.collectEntries(&t.detours, link)
 	}
 	for _, entry := range t.detours.CloneValues() {
-		if !entry.superviseDetour(now) {
+		if isPending := entry.superviseRank(now); !entry.superviseDetour(now) && !isPending {
 			t.detours.Delete(entry)
 		}
 	}
@@ -94,6 +97,9 @@ type detour struct {
 	// formerPath is the route that was last replaced. While awaitsReturn it crosses a link that is slow, or is returning.
 	formerPath   protocol.Path
 	awaitsReturn bool
+	// allSlowSince is when a check first found hasOnlySlowRoutes, or 0. While isDemoted the entry's listeners rank as slow ones.
+	allSlowSince clock.Instant
+	isDemoted    bool
 }
 
 // superviseDetour asks for routes around a slow link at most once in rerouteInterval, and for the former ones after its recovery.
@@ -124,6 +130,37 @@ func (e *routeEntry) superviseDetour(now clock.Instant) (isPending bool) {
 		e.requestRoutes(now)
 	}
 	return true
+}
+
+// superviseRank demotes the entry's listeners while it has only slow routes. A router that is late itself begins no demotion, since
+// the cause is likely common. It reports whether the entry needs a further call.
+func (e *routeEntry) superviseRank(now clock.Instant) (isPending bool) {
+	t, d := e.table, &e.detour
+	wasDemoted := d.isDemoted
+	switch {
+	case !e.hasOnlySlowRoutes():
+		d.allSlowSince, d.isDemoted = 0, false
+	case d.allSlowSince == 0:
+		d.allSlowSince = now
+	case now.Sub(d.allSlowSince) >= demotionDelay && !t.IsLate && t.DelayMs == 0:
+		d.isDemoted = true
+	}
+	if d.isDemoted != wasDemoted {
+		t.runAt(now, e.rankUsers)
+	}
+	return d.allSlowSince != 0
+}
+
+// hasOnlySlowRoutes ignores a route's own score, which only the opens of a preferred listener would renew.
+func (e *routeEntry) hasOnlySlowRoutes() (isAnySlow bool) {
+	for index := range e.routes {
+		if each := &e.routes[index]; e.table.crossesSlowLink(each.path) {
+			isAnySlow = true
+		} else if each.isWorking() {
+			return false
+		}
+	}
+	return isAnySlow
 }
 
 // findRecoveryTime returns the latest value of slowLinks on path, or 0.

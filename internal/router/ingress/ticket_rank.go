@@ -61,6 +61,7 @@ func (s *service) rankListeners(now clock.Instant) {
 		priorities = append(priorities, listed.computePriority())
 		// A frame from the listener overrules the controllers, so computeRank adds this.
 		priorities[index].Class &^= discovery.Offline
+		priorities[index].IsSlow = priorities[index].IsSlow || listed.routes.detour.isDemoted
 		// A sole listener gets every dial, however slow it is.
 		if listed.avoidance.update(now, priorities[index].IsSlow, listed.hasSlowRecord()) && len(s.listeners) > 1 {
 			s.outdateOffers()
