@@ -347,6 +347,8 @@ func (c *Channel) handleTimer(now clock.Instant) {
 	case d == nil:
 		c.attachment.Expect(now)
 		c.scheduleCheck(now)
+	case !d.isCommitted() && now < c.attachedAt.Add(precedenceTimeout) && d.hasOnlyWorsePrecedences():
+		c.dialer().Timers.Schedule(&c.timer, c.attachedAt.Add(precedenceTimeout))
 	case !d.isCommitted():
 		// This covers a host that answers probes and no opens. Exclusive data waits, since the host may have it.
 		d.leaveListener(now)

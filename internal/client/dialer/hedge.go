@@ -12,6 +12,10 @@ import (
 // A dial without exclusive data whose open is late also opens to another listener, and takes the stream that is
 // accepted first. That covers the time until a slow host is avoided, and a host that is late too seldom for that.
 
+// precedenceTimeout is how long a dial waits for a listener that the ingress still reaches, before it takes one with a
+// worse precedence. That may be a passive replica. The ingress reports a silent listener sooner, even a slow one.
+const precedenceTimeout = 2 * time.Second
+
 // hedge is the second attempt of a dial.
 type hedge struct {
 	timer clock.Timer
@@ -61,6 +65,22 @@ func mayHedge(first, second *offeredListener) bool {
 		return false
 	}
 	return second.Rank <= first.Rank || second.HedgeGroup != 0 && second.HedgeGroup == first.HedgeGroup
+}
+
+// hasOnlyWorsePrecedences reports whether the dial's listener has alternatives, all with a worse precedence.
+func (d *dial) hasOnlyWorsePrecedences() bool {
+	r := d.channel.remote
+	own := d.target.findOffered(r.Binding)
+	if own == nil || own.HedgeGroup == 0 {
+		return false
+	}
+	excluded := slices.Clip(d.excluded)
+	for _, other := range d.target.offered {
+		if other.HedgeGroup > own.HedgeGroup {
+			excluded = append(excluded, other.Binding)
+		}
+	}
+	return r.hasAlternative(d.excluded) && !r.hasAlternative(excluded)
 }
 
 // endHedge runs when the dial is about to end.

@@ -2,10 +2,13 @@ package dataplane
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -46,4 +49,43 @@ func TestOnlyRefusalOfUnhealthyHostHasReasonTargetUnhealthy(t *testing.T) {
 		}
 		s.runFor(2 * time.Second)
 	}
+}
+
+// The first stall cannot be told from the host's death.
+func TestPlainDialsStayWithSlowHostBesideStandby(t *testing.T) {
+	const interval = 20 * time.Millisecond
+	shape := pattern{requestSize: 64, replySize: 64}
+	for _, rate := range []slowness{quotaSlowness, graySlowness, {runningShare: 0.13, minStall: 1300 * time.Millisecond, maxStall: 1300 * time.Millisecond}} {
+		s := newStandbyHostScript(t)
+		s.host.slowDown(rate)
+		s.dialFor(2*avoidanceTimeout, interval, shape)
+		dials := s.dialFor(10*time.Second, interval, shape)
+		if s.expectSuccess(dials); countOffered(dials, s.hosts[1]) > 0 {
+			t.Errorf("%+v: the standby got %d of %d dials, expected none", rate, countOffered(dials, s.hosts[1]), len(dials))
+		}
+	}
+}
+
+func TestDialTakesStandbyIfHostAnswersOnlyProbes(t *testing.T) {
+	s := newStandbyHostScript(t)
+	for _, egress := range s.listRouters(3, 4) {
+		egress.filter = func(conn *connection, sent frame) {
+			var header protocol.Header
+			if _, err := header.Parse(sent.payload); conn.peer.owner != s.host.process || sent.kind != protocol.FrameRouted || err != nil || header.Kind != protocol.KindOpen {
+				conn.queue(sent)
+			}
+		}
+	}
+	dials := s.dialFor(time.Second, 100*time.Millisecond, pattern{requestSize: 64, replySize: 64})
+	if longest := slices.Max(s.expectSuccess(dials)); longest > 2500*time.Millisecond {
+		t.Errorf("a dial took %s, expected at most 2.5s", longest)
+	}
+}
+
+// newStandbyHostScript adds a second host of alpha with the precedence standby.
+func newStandbyHostScript(t *testing.T) *script {
+	s := newTwoHostScript(t, 4, 3)
+	s.commit(store.Put(&apiv1.HostSettings{Service: "alpha", Host: s.hosts[1].name, Precedence: apiv1.Precedence_PRECEDENCE_STANDBY}))
+	s.runFor(2 * time.Second)
+	return s
 }
