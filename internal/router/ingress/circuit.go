@@ -245,7 +245,7 @@ func (c *circuit) steer(now clock.Instant, index int) {
 		// The device avoids the route that it has left for as long as the ingress would.
 		c.nextSteerAt = now.Add(downTime)
 	case now < c.nextSteerAt:
-	case faster.probe.answeredAt == 0 || now.Sub(faster.probe.answeredAt) >= rerouteInterval || faster.probe.sentAt != 0:
+	case !faster.isProven(now):
 		entry.probeRoute(now, 1-index)
 	case !faster.probe.monitor.IsInBurst():
 		c.nextSteerAt = now.Add(rerouteInterval)

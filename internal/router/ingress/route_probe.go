@@ -36,6 +36,12 @@ func (r *route) isSilent(now clock.Instant, timeout time.Duration) bool {
 	return r.probe.sentAt != 0 && r.receivedAt < r.probe.sentAt && now.Sub(r.probe.sentAt) >= timeout
 }
 
+// isProven reports whether the route has answered its last probe recently, and has not failed since.
+func (r *route) isProven(now clock.Instant) bool {
+	hasRecentAnswer := r.probe.answeredAt != 0 && now.Sub(r.probe.answeredAt) < rerouteInterval
+	return hasRecentAnswer && r.probe.sentAt == 0 && !r.hasFailed()
+}
+
 // probeRoute does nothing while a probe is unanswered.
 func (e *routeEntry) probeRoute(now clock.Instant, index int) {
 	probed := &e.routes[index]

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,36 +54,46 @@ func (t *routeTable) handleLossReport(now clock.Instant, crossing *entrySet, los
 		}
 		if entry.isInUse() && reported.isWorking() {
 			reported.disputedUntil = now.Add(disputeDuration)
-			entry.verifyRoute(now, now, reported.path, fail)
+			entry.verifyRoute(now, routeReport{path: reported.path, reportedAt: now, fail: fail})
 		} else {
 			fail(now, index)
 		}
 	})
 }
 
-// verifyRoute probes the route with path, and calls fail if it delivers nothing in time. Without credit it tries again.
-func (e *routeEntry) verifyRoute(now, reportedAt clock.Instant, path protocol.Path, fail func(now clock.Instant, index int)) {
-	index := e.findPath(path)
+// routeReport is a controller's report that the route with path is lost.
+type routeReport struct {
+	path       protocol.Path
+	reportedAt clock.Instant
+	// probedAt is when the first unanswered probe left, or 0. The grace of a late router outlasts one probe.
+	probedAt clock.Instant
+	fail     func(now clock.Instant, index int)
+}
+
+// verifyRoute probes the route of report, and calls its fail if the route delivers nothing in time. Without credit it tries again.
+func (e *routeEntry) verifyRoute(now clock.Instant, report routeReport) {
+	index := e.findPath(report.path)
 	if index < 0 || e.users.Len() == 0 || !e.routes[index].isDisputed(now) {
 		return
 	}
 	tested := &e.routes[index]
 	timeout := 2*(tested.roundTrip+answerMargin) + e.table.Timers.Lateness.Grace(now)
 	switch {
-	case tested.receivedAt > reportedAt:
+	case tested.receivedAt > report.reportedAt:
 		tested.avoidedUntil = 0
 		return
-	case tested.isSilent(now, timeout):
-		fail(now, index)
+	case tested.isSilent(now, timeout), report.probedAt != 0 && now.Sub(report.probedAt) >= timeout:
+		report.fail(now, index)
 		e.useSpareRoutes(now)
 		return
 	}
 	e.probeRoute(now, index)
 	dueAt := now.Add(verifyRetryDelay)
 	if tested.probe.sentAt > tested.receivedAt {
-		dueAt = tested.probe.sentAt.Add(timeout)
+		report.probedAt = cmp.Or(report.probedAt, tested.probe.sentAt)
+		dueAt = report.probedAt.Add(timeout)
 	}
-	e.table.runAt(dueAt, func(now clock.Instant) { e.verifyRoute(now, reportedAt, path, fail) })
+	e.table.runAt(dueAt, func(now clock.Instant) { e.verifyRoute(now, report) })
 }
 
 // keepDisputedRoutes returns received with the disputed routes of the entry in place of the routes that would displace them.
