@@ -32,3 +32,11 @@ No window of a device helps if each of many devices dials once.
 
 **The full line of a host.** The longest wait within the test was 9.1 s. Those windows gave 4.9 to 9.0 s. A host that sent no probe for 15 s gave 8.1 s, so the first burst of answers is the main cause, and not the probes.
 Only the strictest window with no probes met the 2 s, at 1.5 s. That window fails the tests above, and without probes a host does not find a dead route.
+
+## A later measurement
+
+**The sudden overload of egresses no longer refuses slowly.** Over 40 seeds, every dial that failed matched `OVERLOADED`, within 1.3 s. The expected failure still passed for one dial in about one seed of 15:
+the ingress had refused an open whose early data had left the device, and [such an error](../exclusive-early-data.md) always matches `OUTCOME_UNKNOWN` too. `TestSuddenOverloadOfEgressesRefusesEveryDialInTime` replaces it.
+
+**The slow herd** loses 0, 27, 87, 396 and 400 streams at 6, 8, 10, 20 and 40 ms a frame. At 20 ms the ingress needs 8 s only to read the first resumptions. The answers to the first 80 wait behind those, its links time out, and it forwards no other for 56 s.
+Only a window at the devices would prevent that.

@@ -87,17 +87,17 @@ func TestSuddenOverloadOfEgressesCausesFewUnknownOutcomes(t *testing.T) {
 	}
 }
 
-// About one seed in four shows it.
-func TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly(t *testing.T) {
-	var s *script
-	seed, count := 0, 0
-	for count == 0 && seed < 30 {
-		seed++
+// If the ingress refuses an open whose early data has left the device, the error matches OUTCOME_UNKNOWN too.
+func TestSuddenOverloadOfEgressesRefusesEveryDialInTime(t *testing.T) {
+	for _, seed := range []int{1, 2, 3, 4, 27} {
 		t.Setenv("HOLDFAST_SEED", strconv.Itoa(seed))
-		s = newLoadScript(t)
-		count = countUnknownOutcomes(s.overloadEgresses())
+		for _, each := range newLoadScript(t).overloadEgresses() {
+			elapsed := each.dialedAt.Sub(each.startedAt)
+			if each.dialedAt == 0 || each.dialError != nil && (!errors.Is(each.dialError, apierror.Overloaded) || elapsed > refusalBound) {
+				t.Fatalf("seed=%d: a dial ended after %s with %v, expected success, or OVERLOADED within %s", seed, elapsed, each.dialError, refusalBound)
+			}
+		}
 	}
-	s.expectFailure(count > 0, "%d dials end in OUTCOME_UNKNOWN, not in OVERLOADED, with seed=%d", count, seed)
 }
 
 func TestOpensThatFillLineOfHostStallNoStream(t *testing.T) {
