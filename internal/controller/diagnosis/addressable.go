@@ -2,12 +2,14 @@ package diagnosis
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
@@ -73,19 +75,43 @@ func (v *View) sampleHosts(service ids.Service) []*host {
 	return slices.Compact(hosts)
 }
 
-// findUsableSample returns a host of listHosts that is reachable, or that has a path from one of ingresses, or else nil.
-func (v *View) findUsableSample(ingresses []ids.Router, service ids.Service) *host {
-	for _, found := range v.listHosts(service) {
-		if v.isReachable(found) {
-			return found
+// selectHost returns an online host of an addressable service, and the error of findPath for it from ingresses. It prefers
+// one with a path, and then one that a direct link may reach. The name is "" if no dial can name an online host.
+func (v *View) selectHost(ingresses []ids.Router, service ids.Service) (name string, err error) {
+	err = apierror.NoTerminator
+	// All hosts at one router have the same paths.
+	isTried := map[ids.Router]bool{}
+	for found := range v.scanHosts(service) {
+		if !found.isOnline() || !slices.ContainsFunc(found.onlineRouters, func(router ids.Router) bool { return !isTried[router] }) {
+			continue
 		}
-		if found.isOnline() {
-			if _, err := v.findPath(ingresses, service, v.formatHostName(found)); err == nil {
-				return found
-			}
+		candidate := v.formatHostName(found)
+		if address.CheckHostIdentity(candidate) != nil {
+			continue
+		}
+		_, failure := v.findPath(ingresses, service, candidate)
+		if failure == nil {
+			return candidate, nil
+		}
+		if name == "" || errors.Is(failure, errDirectLink) {
+			name, err = candidate, failure
+		}
+		for _, router := range found.onlineRouters {
+			isTried[router] = true
 		}
 	}
-	return nil
+	return name, err
+}
+
+// checkAnyHost checks the host of an addressable service that the device is likeliest to reach.
+func (e *explainer) checkAnyHost() {
+	name, _ := e.selectHost(e.listIngresses(), e.service)
+	if name == "" {
+		e.checkPath(e.checkHosts(), "")
+		return
+	}
+	e.pass("terminator", fmt.Sprintf("the service is addressable, with %s: each dial must name one, and --host checks it", formatCount(e.CountHosts(e.service).Online, "bound host")))
+	e.checkPath(e.response.Steps[len(e.response.Steps)-1], name)
 }
 
 // listAddressableBinds is indexBinds for one addressable service. It stops early once isSufficient, which may be nil, holds.
@@ -114,19 +140,14 @@ func (e *explainer) checkNamedHost(name string) {
 			"Name no host, or have an admin apply the service with `addressable: true`.")
 	case name == "" && len(e.listHosts(e.service)) == 0:
 		e.fail("terminator", "never_hosted", "the service is addressable, and no host is bound", bindHostStep)
-	case name == "" && e.findUsableSample(e.listIngresses(), e.service) == nil:
-		if index := slices.IndexFunc(e.listHosts(e.service), (*host).isOnline); index >= 0 {
-			e.hostName = e.formatHostName(e.listHosts(e.service)[index])
-		}
-		e.checkPath(e.checkHosts())
 	case name == "":
-		e.pass("terminator", fmt.Sprintf("the service is addressable, with %s: each dial must name one, and --host checks it", formatCount(e.CountHosts(e.service).Online, "bound host")))
+		e.checkAnyHost()
 	case !exists:
 		e.fail("terminator", "unknown_host", fmt.Sprintf("identity %.256q does not exist", name), unknownNameStep)
 	case nameError != nil:
 		e.fail("terminator", "invalid_host_name", nameError.Error(), "Enroll the host as an identity with a lower-case name.")
 	default:
 		e.hostName, e.namedHost, e.hosts = name, hostKey{service: e.service, identity: identity.ID}, nil
-		e.checkPath(e.checkHosts())
+		e.checkPath(e.checkHosts(), name)
 	}
 }

@@ -22,11 +22,12 @@ func TestAddressableServiceHasOrdinaryDiagnosis(t *testing.T) {
 		applyFault    func(*world)
 		expectedCause string
 	}{
-		"healthy":       {func(*world) {}, ""},
-		"dead router":   {func(w *world) { w.killRouters(hostRouter) }, "host_down"},
-		"exited host":   {func(w *world) { w.isHosted = false }, "host_down"},
-		"disabled host": {func(w *world) { w.put(&apiv1.HostSettings{Service: "wms", Host: "server", Disabled: true}) }, "host_down"},
-		"cut off":       {func(w *world) { w.isCut[hostRouter] = true }, "no_path"},
+		"healthy":        {func(*world) {}, ""},
+		"dead router":    {func(w *world) { w.killRouters(hostRouter) }, "host_down"},
+		"exited host":    {func(w *world) { w.isHosted = false }, "host_down"},
+		"disabled host":  {func(w *world) { w.put(&apiv1.HostSettings{Service: "wms", Host: "server", Disabled: true}) }, "host_down"},
+		"cut off":        {func(w *world) { w.isCut[hostRouter] = true }, "no_path"},
+		"cut off client": {func(w *world) { w.isCut[siteRouter] = true }, "site_cut_off"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newAddressableWorld(t)
@@ -37,7 +38,7 @@ func TestAddressableServiceHasOrdinaryDiagnosis(t *testing.T) {
 					t.Errorf("service=%q: explanation = %v, expected cause %q", service, actual, testCase.expectedCause)
 				}
 			}
-			isHealthy, expectedState := testCase.expectedCause == "", apiv1.ServiceState_SERVICE_STATE_OFFLINE
+			isHealthy, expectedState := testCase.expectedCause == "" || w.isCut[siteRouter], apiv1.ServiceState_SERVICE_STATE_OFFLINE
 			if isHealthy {
 				expectedState = apiv1.ServiceState_SERVICE_STATE_ONLINE
 			}

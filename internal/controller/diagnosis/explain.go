@@ -95,7 +95,7 @@ func (v *View) ExplainHost(identityName, target, hostName string) *apiv1.Explain
 	} else if name := cmp.Or(hostName, route.Identity); name != "" || v.isAddressable(e.service) {
 		e.checkNamedHost(name)
 	} else if tie == nil {
-		e.checkPath(e.checkHosts())
+		e.checkPath(e.checkHosts(), "")
 	}
 	e.checkLease()
 	if !response.Connectable && len(v.silent) > 0 && v.assumeSilentRoutersRun().ExplainHost(identityName, target, hostName).Connectable {

@@ -64,8 +64,8 @@ func (e *explainer) listIngresses() []ids.Router {
 	return e.routers[:min(len(e.routers), maxIngressCount)]
 }
 
-// checkPath adds no step if no router is usable, which checkRouters has reported.
-func (e *explainer) checkPath(hostStep *apiv1.ExplainStep) {
+// checkPath adds no step if no router is usable, which checkRouters has reported. hostName is "" unless the service is addressable.
+func (e *explainer) checkPath(hostStep *apiv1.ExplainStep, hostName string) {
 	ingresses := e.listIngresses()
 	if len(ingresses) == 0 {
 		return
@@ -74,7 +74,7 @@ func (e *explainer) checkPath(hostStep *apiv1.ExplainStep) {
 		e.fail("path", hostStep.Cause, "there is no host to route to", "")
 		return
 	}
-	path, failure := e.findPath(ingresses, e.service, e.hostName)
+	path, failure := e.findPath(ingresses, e.service, hostName)
 	if failure == nil {
 		details := []string{strings.Join(e.Snapshot.FormatRouterNames(path), " > ")}
 		e.pass("path", strings.Join(append(details, e.describeAvoidedIngresses(ingresses)...), "; "))

@@ -100,7 +100,7 @@ func (e *explainer) checkServices() {
 			continue
 		}
 		e.grantCount++
-		if e.isHeardElsewhere(id) || e.isSampled(id) && e.findUsableSample(ingresses, id) != nil {
+		if e.isHeardElsewhere(id) {
 			continue
 		}
 		if e.IsUnconfirmed(id) {
@@ -108,7 +108,7 @@ func (e *explainer) checkServices() {
 		}
 		if len(e.listHosts(id)) == 0 {
 			unhosted = append(unhosted, service.Name)
-		} else if _, err := e.findPath(ingresses, id, ""); err != nil {
+		} else if !e.hasPath(ingresses, id) {
 			response.UnreachableServices = append(response.UnreachableServices, service.Name)
 		}
 	}
@@ -123,6 +123,16 @@ func (e *explainer) checkServices() {
 	if !first.Connectable {
 		e.fail("services", first.Cause, fmt.Sprintf("it reaches none of its services; for %s, %s", first.Service, first.Verdict.Detail), first.NextStep)
 	}
+}
+
+// hasPath reports whether one of ingresses reaches some host of service.
+func (v *View) hasPath(ingresses []ids.Router, service ids.Service) bool {
+	if v.isSampled(service) {
+		_, err := v.selectHost(ingresses, service)
+		return err == nil
+	}
+	_, err := v.findPath(ingresses, service, "")
+	return err == nil
 }
 
 // findPath returns the path from the first of ingresses that has one, or errDirectLink with a path that may not exist.

@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -43,7 +44,8 @@ type controller struct {
 	// The lease has been renewed without a gap from currentSince to renewedAt.
 	currentSince, renewedAt clock.Instant
 
-	gateway *routerapi.Gateway
+	gateway  *routerapi.Gateway
+	presence *presence.Table
 	// accepted holds the connections that gateway serves.
 	accepted []*routerapi.Connection
 	// failedDials holds the audit events of dials that found no host.

@@ -9,8 +9,10 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi/schedule"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -32,10 +34,11 @@ func (c *controller) startGateway(now clock.Instant) {
 		c.applyEntry()
 		c.renewLease()
 	}
+	c.presence = presence.NewTable(func() int64 { return c.readClusterTime().UnixMilli() })
 	c.gateway = routerapi.New(routerapi.Options{
 		Credentials: c.credentials, Store: c.store, Lease: c.lease, Witness: c, Blocks: c, Logger: c.newLogger(),
 		Incarnation: ids.Incarnation(c.random.Uint64() | 1), ReadClock: c.readProcessClock,
-		Audit: c.recordFailedDial, Observer: ignoringObserver{},
+		Audit: c.recordFailedDial, Observer: presenceObserver{c.presence, c.store},
 	})
 	c.accepted = nil
 	c.accept = c.acceptRouter
@@ -179,10 +182,22 @@ func (w *controlWire) RunAfterReadIndex(run func(isConfirmed bool)) {
 	})
 }
 
-// ignoringObserver is an Observer that records nothing.
-type ignoringObserver struct{}
+// presenceObserver is an Observer that records devices and hosts, and no circuit.
+type presenceObserver struct {
+	table *presence.Table
+	store *store.Store
+}
 
-func (ignoringObserver) ObserveDevices(ids.Router, *wirev1.DeviceReport)                    {}
-func (ignoringObserver) ObserveCircuits(ids.Router, ids.Incarnation, *wirev1.CircuitReport) {}
-func (ignoringObserver) ObserveTerminators(ids.Router, *wirev1.PresenceReport)              {}
-func (ignoringObserver) ObserveDisconnect(ids.Router, time.Duration)                        {}
+func (presenceObserver) ObserveCircuits(ids.Router, ids.Incarnation, *wirev1.CircuitReport) {}
+
+func (o presenceObserver) ObserveDevices(router ids.Router, report *wirev1.DeviceReport) {
+	o.table.ApplyReport(o.store.Current(), router, report)
+}
+
+func (o presenceObserver) ObserveTerminators(router ids.Router, report *wirev1.PresenceReport) {
+	o.table.RecordHosts(o.store.Current(), router, report)
+}
+
+func (o presenceObserver) ObserveDisconnect(router ids.Router, silence time.Duration) {
+	o.table.EndFeed(router, silence.Milliseconds())
+}
