@@ -202,3 +202,26 @@ func TestWriteOfUnknownOutcomeGetsAnEventWhenItApplies(t *testing.T) {
 	})
 	c.waitForEvent(&apiv1.AuditFilter{Subject: "pruned"}, "delete service pruned")
 }
+
+func TestEmptyDiskLeavesOneGap(t *testing.T) {
+	c := startCluster(t, 3)
+	c.applyThrough(c.connect(c.Admin.Credentials(), 2), store.Put(&apiv1.Service{Name: "payroll"}))
+	c.StopControllers(2)
+	if err := os.RemoveAll(c.LoadConfig(2).DataDirectory); err != nil {
+		t.Fatal(err)
+	}
+	c.StartController(2, controller.Options{Config: c.LoadConfig(2)})
+	// It serves the write only after a witness has refuted its disk.
+	c.applyThrough(c.connect(c.Admin.Credentials(), 2), store.Put(&apiv1.Service{Name: "labels"}))
+	// The check for an old copy runs once more at a stop.
+	c.StopControllers(2)
+	c.StartController(2, controller.Options{Config: c.LoadConfig(2)})
+	filter := &apiv1.AuditFilter{Types: []string{"gap"}}
+	c.WaitUntil("a gap is listed", func() bool {
+		listed, _ := c.Admin.ListEvents(c.Context(), filter)
+		if slices.ContainsFunc(listed.GetEvents(), func(event *apiv1.AuditEvent) bool { return strings.Contains(event.Detail, "old copy") }) {
+			t.Fatalf("events = %v, expected none of an old copy", listed.Events)
+		}
+		return len(listed.GetEvents()) > 0
+	})
+}

@@ -58,6 +58,7 @@ func (c *Controller) startRecorder() error {
 			return err
 		}
 	}
+	hasLostAccessLog := false
 	if maxSize > 0 {
 		directory := filepath.Join(config.DataDirectory, accessLogName)
 		_, statError := c.options.FS.Stat(directory)
@@ -67,6 +68,7 @@ func (c *Controller) startRecorder() error {
 		// Only the first start of a new cluster's controller has no earlier events.
 		if status := c.node.Status(); statError != nil && (c.store.Current().Index() == 0 || status.Epoch > 0 || !status.IsFirstStart) {
 			log.RecordGap(c.options.Credentials.Name, "started with no access log, so it holds no earlier record")
+			hasLostAccessLog = true
 		}
 	}
 	file := presence.File{Path: filepath.Join(config.DataDirectory, presenceName), ClusterID: c.options.Credentials.ClusterID, Logger: logger}
@@ -82,7 +84,11 @@ func (c *Controller) startRecorder() error {
 		func(ctx context.Context) { log.FollowDeletions(ctx, c.store, namesPath, logger) })
 	c.closers = append(c.closers, c.recorder.lostCircuitTasks.Wait)
 	replayed := c.writeAuditor.Attach(log)
-	c.startDiskWorkers(c.recordDiskRollback, func(ctx context.Context) {
+	// An empty disk also lacks what witnesses have heard, and the gap above covers all of that.
+	if !hasLostAccessLog {
+		c.startDiskWorkers(c.recordDiskRollback)
+	}
+	c.startDiskWorkers(func(ctx context.Context) {
 		if err := log.RecordMissingWrites(ctx, replayed); err != nil && ctx.Err() == nil {
 			logger.Error("the access log may lack the last writes before this start", "error", err)
 		}

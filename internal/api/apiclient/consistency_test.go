@@ -30,6 +30,9 @@ func (f *fakeController) ListRouters(_ context.Context, request *apiv1.ListRunti
 
 func (f *fakeController) Explain(_ context.Context, request *apiv1.ExplainRequest) (*apiv1.ExplainResponse, error) {
 	response := f.explanation.CloneVT()
+	if len(request.HeardRouters) > 0 {
+		response.NextStep = strings.Join(request.HeardRouters, ",")
+	}
 	response.UnreachableServices = slices.DeleteFunc(response.UnreachableServices, func(name string) bool { return slices.Contains(request.HostedServices, name) })
 	return response, nil
 }

@@ -28,8 +28,10 @@ func (c *Client) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 
 // GetNetwork returns the summary of the reachable controller that hears the most routers.
 func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkRequest) (*apiv1.NetworkSummary, error) {
-	return callWithHostedServices(ctx, c, (*apiv1.NetworkSummary).GetUnconfirmedServiceCount, func(hostedServices []string) (*apiv1.NetworkSummary, error) {
-		return c.gatherNetwork(ctx, &apiv1.GetNetworkRequest{Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index()), HostedServices: hostedServices})
+	return callWithSharedPresence(ctx, c, findNetworkGaps, func(shared sharedPresence) (*apiv1.NetworkSummary, error) {
+		return c.gatherNetwork(ctx, &apiv1.GetNetworkRequest{
+			Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index()), HostedServices: shared.hostedServices, HeardRouters: shared.heardRouters,
+		})
 	})
 }
 
@@ -47,12 +49,13 @@ func (c *Client) gatherNetwork(ctx context.Context, request *apiv1.GetNetworkReq
 
 // DescribeIdentity selects an answer as Explain does.
 func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeIdentityRequest) (*apiv1.IdentityDescription, error) {
-	countUnconfirmed := func(description *apiv1.IdentityDescription) uint32 {
-		return description.Explanation.GetUnconfirmedServiceCount()
+	findGaps := func(description *apiv1.IdentityDescription) presenceGaps {
+		return findExplanationGaps(description.Explanation)
 	}
-	description, err := callWithHostedServices(ctx, c, countUnconfirmed, func(hostedServices []string) (*apiv1.IdentityDescription, error) {
+	description, err := callWithSharedPresence(ctx, c, findGaps, func(shared sharedPresence) (*apiv1.IdentityDescription, error) {
 		return c.gatherIdentity(ctx, &apiv1.DescribeIdentityRequest{
-			Name: request.Name, Service: request.Service, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index()), HostedServices: hostedServices,
+			Name: request.Name, Service: request.Service, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index()),
+			HostedServices: shared.hostedServices, HeardRouters: shared.heardRouters,
 		})
 	})
 	c.correctStrandedExplanation(ctx, description.GetExplanation())

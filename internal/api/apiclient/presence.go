@@ -40,30 +40,6 @@ func gatherRanked[Response any, Pointer indexed[Response]](ctx context.Context, 
 	return responses, nil
 }
 
-// callWithHostedServices repeats call with the services that any controller knows to be hosted, if its answer has
-// an unconfirmed service. No single controller need hear every hosting router.
-func callWithHostedServices[Response any](ctx context.Context, c *Client, countUnconfirmed func(*Response) uint32,
-	call func(hostedServices []string) (*Response, error),
-) (*Response, error) {
-	response, err := call(nil)
-	if err != nil || countUnconfirmed(response) == 0 {
-		return response, err
-	}
-	// After a failure the first answer holds, which states that a service is unconfirmed.
-	listed, _ := c.ListTerminators(ctx, &apiv1.ListRuntimeRequest{})
-	var hostedServices []string
-	for _, terminator := range listed.GetTerminators() {
-		if terminator.Online && !terminator.CutOff && !terminator.Disabled {
-			hostedServices = append(hostedServices, terminator.Service)
-		}
-	}
-	if len(hostedServices) == 0 {
-		return response, nil
-	}
-	confirmed, _ := call(mergeNames(hostedServices, nil))
-	return cmp.Or(confirmed, response), nil
-}
-
 // Explain tells why identity can or cannot connect to service, which may be empty.
 func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.ExplainResponse, error) {
 	return c.ExplainHost(ctx, identity, service, "")
@@ -71,8 +47,10 @@ func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.
 
 // ExplainHost is Explain for one host of an addressable service.
 func (c *Client) ExplainHost(ctx context.Context, identity, service, host string) (*apiv1.ExplainResponse, error) {
-	response, err := callWithHostedServices(ctx, c, (*apiv1.ExplainResponse).GetUnconfirmedServiceCount, func(hostedServices []string) (*apiv1.ExplainResponse, error) {
-		request := &apiv1.ExplainRequest{Identity: identity, Service: service, Host: host, MinIndex: c.Index(), HostedServices: hostedServices}
+	response, err := callWithSharedPresence(ctx, c, findExplanationGaps, func(shared sharedPresence) (*apiv1.ExplainResponse, error) {
+		request := &apiv1.ExplainRequest{
+			Identity: identity, Service: service, Host: host, MinIndex: c.Index(), HostedServices: shared.hostedServices, HeardRouters: shared.heardRouters,
+		}
 		return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ExplainResponse, error) {
 			return e.config.Explain(ctx, request)
 		}, compareExplanations, hasSameVerdicts)
@@ -102,14 +80,14 @@ var configurationCauses = []string{
 	"unknown_identity", "unknown_service", "tied_services", "not_enrolled", "blocked", "no_policy", "no_router_policy",
 }
 
-func hasCause(response *apiv1.ExplainResponse, cause string) bool {
-	return slices.ContainsFunc(response.GetSteps(), func(step *apiv1.ExplainStep) bool { return step.Cause == cause })
+func hasCause(response *apiv1.ExplainResponse, causes ...string) bool {
+	return slices.ContainsFunc(response.GetSteps(), func(step *apiv1.ExplainStep) bool { return slices.Contains(causes, step.Cause) })
 }
 
 // hasSameVerdicts reports whether older differs from newest in presence only.
 func hasSameVerdicts(newest, older *apiv1.ExplainResponse) bool {
 	lacksHost := func(response *apiv1.ExplainResponse) bool {
-		return hasCause(response, "host_down") || hasCause(response, "never_hosted") || hasCause(response, "host_unconfirmed")
+		return hasCause(response, "host_down", "never_hosted", "host_unconfirmed", "partition")
 	}
 	// A host that only older has may have lost its permission.
 	return (lacksHost(older) || !lacksHost(newest)) && newest.GetService() == older.GetService() &&

@@ -147,3 +147,21 @@ func TestRouterHasPresenceOfControllerThatHearsIt(t *testing.T) {
 		t.Errorf("merged = %v, expected index=9 and %v", merged, expected)
 	}
 }
+
+func TestExplainIsToldOfRoutersBeyondPartition(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		for heardIndex, fake := range fakes {
+			fake.explanation = &apiv1.ExplainResponse{Steps: []*apiv1.ExplainStep{{Cause: "host_down"}}}
+			for index, name := range []string{"east", "west", "dead", "shared"} {
+				isHeard := index == heardIndex || name == "shared"
+				fake.routers = append(fake.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: name}, Online: isHeard, Connected: isHeard})
+			}
+		}
+		c := openClient(t, identityFile)
+		connectAll(c)
+		if heardRouters := must(c.Explain(t.Context(), "device", "wms")).NextStep; heardRouters != "east,west" {
+			t.Errorf("heard_routers=%q, expected east,west", heardRouters)
+		}
+	})
+}

@@ -36,9 +36,15 @@ func (c *Client) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequ
 	return merged, nil
 }
 
+// routerKey keeps the presence of a deleted or rekeyed router from its successor.
+type routerKey struct{ name, publicKey string }
+
+func getRouterKey(status *apiv1.RouterStatus) routerKey {
+	return routerKey{status.Router.GetName(), string(status.Router.GetPublicKey())}
+}
+
 // mergeRouters takes the newest response first. The one with the most routers online decides between equals, because it sees which are cut off.
 func mergeRouters(responses []*apiv1.ListRoutersResponse) *apiv1.ListRoutersResponse {
-	type routerKey struct{ name, publicKey string }
 	newest, best := responses[0], map[routerKey]*apiv1.RouterStatus{}
 	slices.SortStableFunc(responses, func(a, b *apiv1.ListRoutersResponse) int {
 		return cmp.Or(
@@ -49,18 +55,15 @@ func mergeRouters(responses []*apiv1.ListRoutersResponse) *apiv1.ListRoutersResp
 	if slices.EqualFunc(newest.Routers, responses[0].Routers, func(a, b *apiv1.RouterStatus) bool { return proto.Equal(a.Router, b.Router) }) {
 		newest = responses[0]
 	}
-	getKey := func(status *apiv1.RouterStatus) routerKey {
-		return routerKey{status.Router.GetName(), string(status.Router.GetPublicKey())}
-	}
 	for _, response := range responses {
 		for _, status := range response.Routers {
-			if held := best[getKey(status)]; held == nil || compareRouterPresence(status, held) > 0 {
-				best[getKey(status)] = status
+			if held := best[getRouterKey(status)]; held == nil || compareRouterPresence(status, held) > 0 {
+				best[getRouterKey(status)] = status
 			}
 		}
 	}
 	for index, status := range newest.Routers {
-		newest.Routers[index] = best[getKey(status)]
+		newest.Routers[index] = best[getRouterKey(status)]
 		newest.Routers[index].Router = status.Router
 	}
 	return newest

@@ -33,6 +33,7 @@ func (s *Server) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReques
 	if err != nil {
 		return nil, err
 	}
+	view.ConfirmRouters(request.HeardRouters)
 	view.ConfirmServices(request.HostedServices)
 	return console.SummarizeNetwork(view, request.Offsets), nil
 }
@@ -71,6 +72,7 @@ func (s *Server) DescribeIdentity(ctx context.Context, request *apiv1.DescribeId
 	if err != nil {
 		return nil, err
 	}
+	view.ConfirmRouters(request.HeardRouters)
 	view.ConfirmServices(request.HostedServices)
 	return console.DescribeIdentity(view, object.GetIdentity(), request), nil
 }

@@ -13,6 +13,7 @@ func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	view.ConfirmRouters(request.HeardRouters)
 	view.ConfirmServices(request.HostedServices)
 	return view.ExplainHost(request.Identity, request.Service, request.Host), nil
 }

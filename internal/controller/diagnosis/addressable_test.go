@@ -2,6 +2,7 @@ package diagnosis
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,5 +68,25 @@ func TestDeletedHostIsNotDownWithoutQuorum(t *testing.T) {
 		if actual := NewView("c1", w.state, w, w.devices, w.nowMs).IsDegraded(serviceID); actual != expected {
 			t.Errorf("time_with_quorum=%s: is_degraded=%t, expected %t", timeWithQuorum, actual, expected)
 		}
+	}
+}
+
+func TestHostWithoutBindPolicyIsNotCalledDown(t *testing.T) {
+	w := newAddressableWorld(t)
+	w.deletePolicy("bind")
+	const expected = "Cannot connect: the configuration does not let the host serve"
+	if verdict := w.newConfirmedView().ExplainHost("scanner", "wms", "server").Verdict; verdict.Headline != expected {
+		t.Errorf("verdict = %v, expected headline=%q", verdict, expected)
+	}
+}
+
+func TestNextStepNamesHostOfOfflineAddressableService(t *testing.T) {
+	w := newAddressableWorld(t)
+	w.isHosted = false
+	view := w.newConfirmedView()
+	offline := &apiv1.OfflineService{Name: "wms", TerminatorCount: uint32(view.CountHosts(serviceID).Terminators), Hosts: view.DescribeHosts(serviceID, 0, 1)}
+	verdict := JudgeNetwork(&apiv1.NetworkSummary{Connectivity: view.SummarizeConnectivity(), OfflineServices: []*apiv1.OfflineService{offline}, OfflineServiceCount: 1})
+	if !strings.Contains(verdict.NextStep, "host server") || strings.Contains(verdict.NextStep, "get terminators") {
+		t.Errorf("next_step=%q, expected the host, which `get terminators` omits", verdict.NextStep)
 	}
 }

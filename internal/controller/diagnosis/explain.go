@@ -185,8 +185,11 @@ func (e *explainer) checkRouters() {
 	}
 }
 
-// describeOfflineRouters returns "router a is offline since T".
+// describeOfflineRouters returns "router a is offline since T", or names those of routers that run beyond a partition.
 func (v *View) describeOfflineRouters(routers []ids.Router) string {
+	if partitioned := v.selectPartitioned(routers); len(partitioned) > 0 {
+		return v.describePartition(partitioned)
+	}
 	var seenMs int64
 	for _, router := range routers {
 		seenMs = max(seenMs, v.devices.ReadRouterSeenMs(router, v.nowMs))
@@ -201,6 +204,9 @@ func (v *View) formatSiteStep(routers []ids.Router) string {
 	isCompatible := func(router ids.Router) bool { return v.Topology().Routers[router].GetState() != IncompatibleState }
 	if incompatible := slices.DeleteFunc(slices.Clone(routers), isCompatible); len(incompatible) > 0 {
 		return fmt.Sprintf("Install the controllers' release on %s: `holdfast cluster status` shows their version.", v.formatRouters(incompatible))
+	}
+	if containsAny(v.partitioned, routers) {
+		return partitionStep
 	}
 	devicesCommand := advice.FormatCommand("get devices --router %s", v.Snapshot.FormatRouterName(routers[0]))
 	suspects := v.Topology().traceIsolation(routers)

@@ -55,9 +55,9 @@ func (v *View) ConfirmServices(names []string) {
 	}
 }
 
-// isHeardElsewhere reports whether only other controllers hear an online host of service.
+// isHeardElsewhere reports whether only other controllers hear an online host of service, which is not beyond a partition.
 func (v *View) isHeardElsewhere(service ids.Service) bool {
-	return v.hostedServices[service] && !slices.ContainsFunc(v.listHosts(service), (*host).isOnline)
+	return v.hostedServices[service] && !slices.ContainsFunc(v.listHosts(service), (*host).isOnline) && !v.isServicePartitioned(service)
 }
 
 // IsUnconfirmed reports whether service has no online host, and one that may be online at a router that this controller does not hear.
@@ -215,7 +215,12 @@ func (v *View) IsDegraded(service ids.Service) bool {
 // isExpected reports whether the configuration means a host to serve. A host without a record was deleted, unless quorum was lost before it got one.
 func (v *View) isExpected(found *host) bool {
 	isDeleted := found.terminatorCount == 0 && !found.mayLackRecord
-	return !isDeleted && !found.isDisabled && (found.terminator != nil || v.checkBind(found) == policy.NotDenied)
+	return !isDeleted && v.isPermitted(found)
+}
+
+// isPermitted reports whether the configuration lets a host serve.
+func (v *View) isPermitted(found *host) bool {
+	return !found.isDisabled && (found.terminator != nil || v.checkBind(found) == policy.NotDenied)
 }
 
 // checkBind requires a host that is an identity.
@@ -300,6 +305,8 @@ func (v *View) judgeHost(found *host) (condition, nextStep string) {
 		return "is disabled", "An admin can remove `disabled` from its Terminator or HostSettings."
 	case found.isUnconfirmed():
 		return fmt.Sprintf("was online when last reported, but %s not connected to controller %s", v.formatRoutersAre(found.unheardRouters), v.controller), noControllerStep
+	case v.isHostPartitioned(found):
+		return "is out of reach: " + v.describePartition(v.selectPartitioned(found.routers)), partitionStep
 	case found.terminator == nil:
 		return v.judgeIdentityHost(found)
 	case !v.isAlive(found.routers[0]):

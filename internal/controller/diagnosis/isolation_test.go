@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"strings"
 	"testing"
+	"time"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -29,5 +30,24 @@ func TestNextStepNamesTheRouterThatCutsASiteOff(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestDeviceAtForbiddenRouterCountsWhileItsOwnIsOffline(t *testing.T) {
+	for isSiteDead, expectedCount := range map[bool]uint32{true: 1, false: 0} {
+		w := newWorld(t)
+		w.put(&apiv1.Policy{Name: "use", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: &apiv1.Selector{All: true}, Routers: &apiv1.Selector{Names: []string{"site"}}})
+		w.reportDevice(serverID, hostRouter, false, 0)
+		w.reportDevice(scannerID, siteRouter, false, 0)
+		w.reportDevice(scannerID, hostRouter, true, time.Minute)
+		// This router is offline in both cases.
+		w.put(&apiv1.Router{Name: "spare", PublicKey: newKey(14), ExchangeKey: newKey(14)})
+		if isSiteDead {
+			w.killRouters(siteRouter)
+		}
+		view := w.newConfirmedView()
+		if _, count := view.CountDevices(); count != expectedCount || view.Topology().Routers[siteRouter].AffectedDeviceCount != expectedCount {
+			t.Errorf("is_site_dead=%t: affected_count=%d, expected %d in all and at router site", isSiteDead, count, expectedCount)
+		}
 	}
 }

@@ -37,6 +37,8 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 		e.pass("terminator", strings.Join(append(details, e.describeAvoidedHosts(e.service)...), "; "))
 	case e.IsUnconfirmed(e.service):
 		e.fail("terminator", "host_unconfirmed", "no terminator is known to be online: "+strings.Join(details[1:], "; "), noControllerStep)
+	case e.isServicePartitioned(e.service):
+		e.fail("terminator", "partition", "no terminator is online on this side: "+strings.Join(details[1:], "; "), partitionStep)
 	case len(hosts) == 0:
 		e.fail("terminator", "never_hosted", "no terminator is online, and the service has never had a host", neverHostedStep)
 	default:

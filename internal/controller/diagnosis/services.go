@@ -103,7 +103,7 @@ func (e *explainer) checkServices() {
 		if e.isHeardElsewhere(id) {
 			continue
 		}
-		if e.IsUnconfirmed(id) {
+		if e.IsUnconfirmed(id) || e.isServicePartitioned(id) {
 			response.UnconfirmedServiceCount++
 		}
 		if len(e.listHosts(id)) == 0 {

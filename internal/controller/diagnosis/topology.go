@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
@@ -43,7 +44,7 @@ type Topology struct {
 	Links   []routing.LinkStatus
 	// The counts are of enrolled routers.
 	RouterCount, OnlineCount, TransitCount, OnlineTransitCount int
-	// Offline and Isolated are in name order.
+	// Offline and Isolated are in name order. Offline includes the routers beyond a partition, whose state is "cut off".
 	Offline, Isolated []ids.Router
 	UpLinkCount       int
 	// disconnected holds the online routers that have no control connection to this controller.
@@ -102,6 +103,9 @@ func (v *View) Topology() *Topology {
 			summary.State = IncompatibleState
 		} else if slices.Contains(v.silent, id) {
 			summary.State = silentState
+		} else if v.partitioned[id] {
+			summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED
+			summary.State = healthStates[summary.Health]
 		}
 	}
 	return t
@@ -240,6 +244,8 @@ func (v *View) IsOutageUnconfirmed() bool {
 
 func (v *View) describeLostConnectivity() (summary, nextStep string) {
 	switch t, lostIngresses := v.Topology(), v.listLostIngresses(); {
+	case len(v.partitioned) > 0:
+		// Devices may connect on the other side.
 	case t.RouterCount > 0 && t.OnlineCount == 0:
 		// A router that refuses a rival epoch of the same number looks like one that is down.
 		if nextStep = routersDownStep; protocol.IsInEarlierEpoch(0, v.Snapshot.Index()) {
@@ -262,7 +268,7 @@ func (v *View) describeLostConnectivity() (summary, nextStep string) {
 
 // CountDevices sets each router's AffectedDeviceCount. It scans all identities.
 func (v *View) CountDevices() (onlineCount, affectedCount uint32) {
-	t, isAlive := v.Topology(), v.isAlive
+	t, isAlive, getRouterIndex := v.Topology(), v.isAlive, sync.OnceValue(v.Snapshot.NewRouterIndex)
 	var device presence.Device
 	for identity := range v.Snapshot.Identities() {
 		v.devices.ReadDevice(&device, &identity, v.nowMs, isAlive)
@@ -271,9 +277,16 @@ func (v *View) CountDevices() (onlineCount, affectedCount uint32) {
 			onlineCount++
 			isAffected = len(t.Isolated) > 0 && t.areIsolated(device.Routers) || len(t.disconnected) > 0 && v.lacksController(&device)
 		}
+		causes := device.Routers
+		if !isAffected && len(t.Offline) > 0 && v.usesForbiddenRouters(identity.ID, &device) {
+			// It has turned to a router that it may not use. That is a fault of the network if all of its own are offline.
+			if causes = getRouterIndex().ListUsableRouters(identity.ID); len(causes) > 0 {
+				isAffected = !slices.ContainsFunc(causes, isAlive)
+			}
+		}
 		if isAffected {
 			affectedCount++
-			for _, router := range device.Routers {
+			for _, router := range causes {
 				t.Routers[router].AffectedDeviceCount++
 			}
 		}
@@ -300,7 +313,7 @@ func (v *View) SummarizeConnectivity() *apiv1.Connectivity {
 		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_DOWN
 		summary.Summary = formatSentence(outage)
 		summary.NextStep, summary.IsUnconfirmed = nextStep, v.IsOutageUnconfirmed()
-	case hasOfflineEdge || len(t.Isolated) > 0 || summary.AffectedDeviceCount > 0:
+	case hasOfflineEdge || len(t.Isolated)+len(v.partitioned) > 0 || summary.AffectedDeviceCount > 0:
 		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_PARTIAL
 		summary.Summary = formatSentence(v.DescribeRouterFaults() + ", which affects " + formatCount(int(summary.AffectedDeviceCount), "device"))
 		summary.NextStep, summary.IsUnconfirmed = "Check the power and the uplink at those sites.", len(v.silent) > 0
@@ -332,6 +345,9 @@ func (v *View) DescribeRouterFaults() string {
 		if len(group.routers) > 0 {
 			faults = append(faults, v.formatRoutersAre(group.routers)+" "+group.condition)
 		}
+	}
+	if partitioned := v.selectPartitioned(t.Offline); len(partitioned) > 0 {
+		faults = append(faults, v.describePartition(partitioned))
 	}
 	return strings.Join(faults, ", and ")
 }

@@ -47,6 +47,7 @@ var causeHeadlines = map[string]string{
 var uncertainHeadlines = map[string]string{
 	"direct_link_only": "Cannot connect, unless the two sites reach each other directly",
 	"host_unconfirmed": "Can connect only if the host still runs, which its router cannot report",
+	"partition":        "Cannot connect, unless the device also reaches the other side of a partition",
 	"router_silent":    "Can connect only if a router that has just fallen silent still runs",
 }
 
@@ -59,7 +60,11 @@ func (e *explainer) judgeExplanation() *apiv1.Verdict {
 		if headline := uncertainHeadlines[failed.Cause]; headline != "" {
 			return &apiv1.Verdict{Severity: warning, Headline: headline, Detail: failed.Detail, NextStep: failed.NextStep}
 		}
-		return &apiv1.Verdict{Severity: critical, Headline: "Cannot connect: " + causeHeadlines[failed.Cause], Detail: failed.Detail, NextStep: failed.NextStep}
+		headline := causeHeadlines[failed.Cause]
+		if failed.Cause == "host_down" && e.service != 0 && !slices.ContainsFunc(e.listHosts(e.service), e.isPermitted) {
+			headline = "the configuration does not let the host serve"
+		}
+		return &apiv1.Verdict{Severity: critical, Headline: "Cannot connect: " + headline, Detail: failed.Detail, NextStep: failed.NextStep}
 	case e.hostName != "":
 		return &apiv1.Verdict{Severity: good, Headline: "Can connect to this host"}
 	case e.service != 0:
@@ -190,7 +195,7 @@ func JudgeNetwork(summary *apiv1.NetworkSummary) *apiv1.Verdict {
 		if summary.UnconfirmedServiceCount > 0 || connectivity.IsUnconfirmed {
 			verdict.Headline += " or unconfirmed"
 		}
-		verdict.NextStep = cmp.Or(verdict.NextStep, advice.FormatCommand("get terminators")+" shows their hosts.")
+		verdict.NextStep = cmp.Or(verdict.NextStep, formatOfflineServiceStep(summary))
 	case connectivity.AffectedDeviceCount > 0:
 	case summary.FaultyRouterCount > 0:
 		verdict.Headline += conjunction + formatCountIs(summary.FaultyRouterCount, "router") + " faulty"
@@ -203,6 +208,16 @@ func JudgeNetwork(summary *apiv1.NetworkSummary) *apiv1.Verdict {
 		verdict.Severity = good
 	}
 	return verdict
+}
+
+// formatOfflineServiceStep describes a host itself if `get terminators` omits it, as it does those of an addressable service.
+func formatOfflineServiceStep(summary *apiv1.NetworkSummary) string {
+	for _, service := range summary.OfflineServices {
+		if service.TerminatorCount == 0 && len(service.Hosts) > 0 {
+			return fmt.Sprintf("For service %s, %s. %s", service.Name, service.Hosts[0].Detail, service.Hosts[0].NextStep)
+		}
+	}
+	return advice.FormatCommand("get terminators") + " shows their hosts."
 }
 
 // formatCountIs returns "1 router is" or "2 routers are".

@@ -49,6 +49,8 @@ type View struct {
 	devices    *presence.Table
 	// silent holds the routers that have fallen silent, and whose links have not had time to fail. They are not alive.
 	silent []ids.Router
+	// partitioned holds the routers that are not alive here, and that another controller hears.
+	partitioned map[ids.Router]bool
 	// hostedServices holds the argument of ConfirmServices.
 	hostedServices map[ids.Service]bool
 	// namedHost is the one host of an addressable service that listHosts has, or zero.

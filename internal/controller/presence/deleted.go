@@ -23,7 +23,7 @@ func (h Holder) isDeleted(snapshot *store.Snapshot) bool {
 	}
 }
 
-// pruneDeleted removes the records of the identities and routers that snapshot has deleted.
+// pruneDeleted removes the records of the identities, routers and services that snapshot has deleted.
 func (t *Table) pruneDeleted(snapshot *store.Snapshot) {
 	isIdentityDeleted := func(id ids.Identity) bool { return Holder{pki.RoleIdentity, uint32(id)}.isDeleted(snapshot) }
 	isHolderDeleted := func(holder Holder) bool { return holder.isDeleted(snapshot) }
@@ -31,9 +31,13 @@ func (t *Table) pruneDeleted(snapshot *store.Snapshot) {
 	isFeedObsolete := func(router ids.Router) bool {
 		return t.feeds[router].endedAtMs != 0 && Holder{pki.RoleRouter, uint32(router)}.isDeleted(snapshot)
 	}
+	isServiceDeleted := func(id ids.Service) bool {
+		return snapshot.Service(id) == nil && uint32(id) <= snapshot.LastID(apiv1.Kind_KIND_SERVICE)
+	}
 	deletedCount := deleteKeys(&t.mutex, t.firstAttachments, isIdentityDeleted) +
 		deleteKeys(&t.mutex, t.otherAttachments, isIdentityDeleted) +
 		deleteKeys(&t.mutex, t.feeds, isFeedObsolete) +
+		deleteKeys(&t.mutex, t.lastHosts, isServiceDeleted) +
 		deleteKeys(&t.certificateMutex, t.certificateExpiriesMs, isHolderDeleted) +
 		deleteKeys(&t.certificateMutex, t.presentedRoots, isHolderDeleted)
 	if deletedCount > 0 {

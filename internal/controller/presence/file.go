@@ -43,6 +43,8 @@ type fileHeader struct {
 	RouterSeenMs          map[ids.Router]int64
 	CertificateExpiriesMs map[Holder]int64
 	PresentedRoots        map[Holder]PresentedRoot
+	// LastHosts is all that shows that an addressable service has had a host, because its binds get no record.
+	LastHosts map[ids.Service]Host
 }
 
 type savedAttachment struct {
@@ -56,7 +58,7 @@ type savedAttachment struct {
 	RootID                                  pki.RootID
 }
 
-// File keeps a Table across restarts. Its loss costs only the last-seen times of devices that are offline.
+// File keeps a Table across restarts. Its loss costs only the last-seen times of devices that are offline, and the last hosts of addressable services.
 type File struct {
 	Path      string
 	ClusterID string
@@ -95,6 +97,7 @@ func (t *Table) decode(content []byte, clusterID string) error {
 	t.startedAtMs = header.StartedAtMs
 	maps.Copy(t.certificateExpiriesMs, header.CertificateExpiriesMs)
 	maps.Copy(t.presentedRoots, header.PresentedRoots)
+	maps.Copy(t.lastHosts, header.LastHosts)
 	for router, seenMs := range header.RouterSeenMs {
 		t.feeds[router] = &feed{router: router, endedAtMs: seenMs}
 	}
@@ -155,7 +158,7 @@ func (t *Table) save(ctx context.Context, file File) error {
 	header.PresentedRoots = maps.Clone(t.presentedRoots)
 	t.certificateMutex.RUnlock()
 	t.mutex.RLock()
-	header.StartedAtMs = t.startedAtMs
+	header.StartedAtMs, header.LastHosts = t.startedAtMs, maps.Clone(t.lastHosts)
 	for router, current := range t.feeds {
 		header.RouterSeenMs[router] = cmp.Or(current.endedAtMs, nowMs)
 	}

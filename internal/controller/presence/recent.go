@@ -78,6 +78,7 @@ func (t *Table) RecordHosts(snapshot *store.Snapshot, router ids.Router, report 
 				t.mutex.Lock()
 				t.lastHosts[host.Service] = host
 				t.mutex.Unlock()
+				t.isChanged.Store(true)
 			}
 			continue
 		}

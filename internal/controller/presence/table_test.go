@@ -13,6 +13,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -203,5 +204,26 @@ func TestMemoryDoesNotGrowWithTheGreatestID(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if size := after.TotalAlloc - before.TotalAlloc; size > 1<<20 {
 		t.Errorf("one device took size=%d bytes, expected less than 1 MiB", size)
+	}
+}
+
+func TestRestartKeepsLastHostOfAddressableService(t *testing.T) {
+	file := File{Path: filepath.Join(t.TempDir(), "presence"), ClusterID: "cluster", Logger: slog.New(slog.DiscardHandler)}
+	all := &apiv1.Selector{All: true}
+	transaction := store.Put(&apiv1.Identity{Id: 1, Name: "printer", PublicKey: make([]byte, 32)}, &apiv1.Service{Id: 1, Name: "labels", Addressable: true},
+		&apiv1.Policy{Name: "bind", Action: apiv1.Action_ACTION_BIND, Identities: all, Services: all})
+	snapshot, _, err := store.Empty().Apply(1, &apiv1.Transaction{Revision: 3})
+	if err == nil {
+		snapshot, _, err = snapshot.Apply(2, transaction)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	before, after := newFixture(), newFixture()
+	before.RecordHosts(snapshot, 7, &wirev1.PresenceReport{Terminators: []*wirev1.Presence{{ServiceId: 1, HostId: 1, Online: true}}})
+	before.saveFile(file)
+	after.Load(file)
+	if last, expected := after.FindLastHost(1), (Host{Service: 1, Identity: 1, Router: 7}); last != expected {
+		t.Errorf("last host = %+v, expected %+v", last, expected)
 	}
 }

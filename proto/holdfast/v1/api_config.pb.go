@@ -792,7 +792,9 @@ type ExplainRequest struct {
 	// Services with an online host that some controller hears. With no service, they count as hosted also if this one hears none.
 	HostedServices []string `protobuf:"bytes,4,rep,name=hosted_services,json=hostedServices,proto3" json:"hosted_services,omitempty"`
 	// The host of an addressable service, unless service names it as HOST.SERVICE.holdfast.internal.
-	Host          string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,125,opt,name=host,proto3" json:"host,omitempty"`
+	// Routers that some controller hears. One that is offline for this controller is then beyond a partition.
+	HeardRouters  []string `protobuf:"bytes,126,rep,name=heard_routers,json=heardRouters,proto3" json:"heard_routers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *ExplainRequest) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *ExplainRequest) GetHeardRouters() []string {
+	if x != nil {
+		return x.HeardRouters
+	}
+	return nil
 }
 
 type ExplainResponse struct {
@@ -1482,13 +1491,14 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12#\n" +
 	"\roidc_provider\x18\x04 \x01(\tR\foidcProvider\x128\n" +
 	"\voidc_client\x18\x05 \x01(\v2\x17.holdfast.v1.OidcClientR\n" +
-	"oidcClient\"\xa0\x01\n" +
+	"oidcClient\"\xc5\x01\n" +
 	"\x0eExplainRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12'\n" +
 	"\x0fhosted_services\x18\x04 \x03(\tR\x0ehostedServices\x12\x12\n" +
-	"\x04host\x18} \x01(\tR\x04host\"\x97\x04\n" +
+	"\x04host\x18} \x01(\tR\x04host\x12#\n" +
+	"\rheard_routers\x18~ \x03(\tR\fheardRouters\"\x97\x04\n" +
 	"\x0fExplainResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +

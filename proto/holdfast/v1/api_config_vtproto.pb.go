@@ -310,6 +310,11 @@ func (m *ExplainRequest) CloneVT() *ExplainRequest {
 		copy(tmpContainer, rhs)
 		r.HostedServices = tmpContainer
 	}
+	if rhs := m.HeardRouters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeardRouters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -942,6 +947,15 @@ func (this *ExplainRequest) EqualVT(that *ExplainRequest) bool {
 	}
 	if this.Host != that.Host {
 		return false
+	}
+	if len(this.HeardRouters) != len(that.HeardRouters) {
+		return false
+	}
+	for i, vx := range this.HeardRouters {
+		vy := that.HeardRouters[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1976,6 +1990,17 @@ func (m *ExplainRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeardRouters) > 0 {
+		for iNdEx := len(m.HeardRouters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HeardRouters[iNdEx])
+			copy(dAtA[i:], m.HeardRouters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeardRouters[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.Host) > 0 {
 		i -= len(m.Host)
 		copy(dAtA[i:], m.Host)
@@ -2852,6 +2877,12 @@ func (m *ExplainRequest) SizeVT() (n int) {
 	l = len(m.Host)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.HeardRouters) > 0 {
+		for _, s := range m.HeardRouters {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5000,6 +5031,38 @@ func (m *ExplainRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Host = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardRouters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardRouters = append(m.HeardRouters, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -499,6 +499,7 @@ type GetNetworkRequest struct {
 	Offsets  map[string]uint32      `protobuf:"bytes,2,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in ExplainRequest.
 	HostedServices []string `protobuf:"bytes,3,rep,name=hosted_services,json=hostedServices,proto3" json:"hosted_services,omitempty"`
+	HeardRouters   []string `protobuf:"bytes,4,rep,name=heard_routers,json=heardRouters,proto3" json:"heard_routers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -550,6 +551,13 @@ func (x *GetNetworkRequest) GetOffsets() map[string]uint32 {
 func (x *GetNetworkRequest) GetHostedServices() []string {
 	if x != nil {
 		return x.HostedServices
+	}
+	return nil
+}
+
+func (x *GetNetworkRequest) GetHeardRouters() []string {
+	if x != nil {
+		return x.HeardRouters
 	}
 	return nil
 }
@@ -1560,6 +1568,7 @@ type DescribeIdentityRequest struct {
 	Offsets map[string]uint32 `protobuf:"bytes,4,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in ExplainRequest.
 	HostedServices []string `protobuf:"bytes,5,rep,name=hosted_services,json=hostedServices,proto3" json:"hosted_services,omitempty"`
+	HeardRouters   []string `protobuf:"bytes,6,rep,name=heard_routers,json=heardRouters,proto3" json:"heard_routers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1625,6 +1634,13 @@ func (x *DescribeIdentityRequest) GetOffsets() map[string]uint32 {
 func (x *DescribeIdentityRequest) GetHostedServices() []string {
 	if x != nil {
 		return x.HostedServices
+	}
+	return nil
+}
+
+func (x *DescribeIdentityRequest) GetHeardRouters() []string {
+	if x != nil {
+		return x.HeardRouters
 	}
 	return nil
 }
@@ -3031,11 +3047,12 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x14successes_per_second\x18\x01 \x01(\x02R\x12successesPerSecond\x12.\n" +
 	"\x13failures_per_second\x18\x02 \x01(\x02R\x11failuresPerSecond\x12\x15\n" +
 	"\x06p50_ms\x18\x03 \x01(\x02R\x05p50Ms\x12\x15\n" +
-	"\x06p99_ms\x18\x04 \x01(\x02R\x05p99Ms\"\xdc\x01\n" +
+	"\x06p99_ms\x18\x04 \x01(\x02R\x05p99Ms\"\x81\x02\n" +
 	"\x11GetNetworkRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12E\n" +
 	"\aoffsets\x18\x02 \x03(\v2+.holdfast.v1.GetNetworkRequest.OffsetsEntryR\aoffsets\x12'\n" +
-	"\x0fhosted_services\x18\x03 \x03(\tR\x0ehostedServices\x1a:\n" +
+	"\x0fhosted_services\x18\x03 \x03(\tR\x0ehostedServices\x12#\n" +
+	"\rheard_routers\x18\x04 \x03(\tR\fheardRouters\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x84\t\n" +
@@ -3136,13 +3153,14 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x05Grant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\bpolicies\x18\x02 \x03(\tR\bpolicies\x12/\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x19.holdfast.v1.ServiceStateR\x05state\"\x96\x02\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x19.holdfast.v1.ServiceStateR\x05state\"\xbb\x02\n" +
 	"\x17DescribeIdentityRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12K\n" +
 	"\aoffsets\x18\x04 \x03(\v21.holdfast.v1.DescribeIdentityRequest.OffsetsEntryR\aoffsets\x12'\n" +
-	"\x0fhosted_services\x18\x05 \x03(\tR\x0ehostedServices\x1a:\n" +
+	"\x0fhosted_services\x18\x05 \x03(\tR\x0ehostedServices\x12#\n" +
+	"\rheard_routers\x18\x06 \x03(\tR\fheardRouters\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdc\x02\n" +

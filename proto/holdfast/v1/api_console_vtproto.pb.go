@@ -151,6 +151,11 @@ func (m *GetNetworkRequest) CloneVT() *GetNetworkRequest {
 		copy(tmpContainer, rhs)
 		r.HostedServices = tmpContainer
 	}
+	if rhs := m.HeardRouters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeardRouters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -472,6 +477,11 @@ func (m *DescribeIdentityRequest) CloneVT() *DescribeIdentityRequest {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.HostedServices = tmpContainer
+	}
+	if rhs := m.HeardRouters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeardRouters = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1220,6 +1230,15 @@ func (this *GetNetworkRequest) EqualVT(that *GetNetworkRequest) bool {
 			return false
 		}
 	}
+	if len(this.HeardRouters) != len(that.HeardRouters) {
+		return false
+	}
+	for i, vx := range this.HeardRouters {
+		vy := that.HeardRouters[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1785,6 +1804,15 @@ func (this *DescribeIdentityRequest) EqualVT(that *DescribeIdentityRequest) bool
 	}
 	for i, vx := range this.HostedServices {
 		vy := that.HostedServices[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.HeardRouters) != len(that.HeardRouters) {
+		return false
+	}
+	for i, vx := range this.HeardRouters {
+		vy := that.HeardRouters[i]
 		if vx != vy {
 			return false
 		}
@@ -3004,6 +3032,15 @@ func (m *GetNetworkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeardRouters) > 0 {
+		for iNdEx := len(m.HeardRouters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HeardRouters[iNdEx])
+			copy(dAtA[i:], m.HeardRouters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeardRouters[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.HostedServices) > 0 {
 		for iNdEx := len(m.HostedServices) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.HostedServices[iNdEx])
@@ -3927,6 +3964,15 @@ func (m *DescribeIdentityRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeardRouters) > 0 {
+		for iNdEx := len(m.HeardRouters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HeardRouters[iNdEx])
+			copy(dAtA[i:], m.HeardRouters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeardRouters[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if len(m.HostedServices) > 0 {
 		for iNdEx := len(m.HostedServices) - 1; iNdEx >= 0; iNdEx-- {
@@ -5491,6 +5537,12 @@ func (m *GetNetworkRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.HeardRouters) > 0 {
+		for _, s := range m.HeardRouters {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5908,6 +5960,12 @@ func (m *DescribeIdentityRequest) SizeVT() (n int) {
 	}
 	if len(m.HostedServices) > 0 {
 		for _, s := range m.HostedServices {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HeardRouters) > 0 {
+		for _, s := range m.HeardRouters {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -7393,6 +7451,38 @@ func (m *GetNetworkRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.HostedServices = append(m.HostedServices, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardRouters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardRouters = append(m.HeardRouters, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10174,6 +10264,38 @@ func (m *DescribeIdentityRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error
 				return io.ErrUnexpectedEOF
 			}
 			m.HostedServices = append(m.HostedServices, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardRouters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardRouters = append(m.HeardRouters, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,11 @@
+# False statements about devices, addressable services and disks
+
+Testers (models) found each of these on real processes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `cluster status` stopped counting a device of a dead router once it had attached to a router that it may not use. | Any online device outside an isolated router counted as working. | Such a device counts, at its permitted routers, while all of those are offline. | `TestDeviceAtForbiddenRouterCountsWhileItsOwnIsOffline` |
+| After a controller's restart, an addressable service with no bound host was "never hosted". | Its binds get no record, and the last host was only in memory. | The presence file keeps the last host. Earlier releases ignore that field. | `TestRestartKeepsLastHostOfAddressableService` |
+| `explain --host` said "the host is down" of an online identity that may not bind. | The headline followed the cause, `host_down`. | It names the configuration if that lets no host serve. The cause keeps its released value. | `TestHostWithoutBindPolicyIsNotCalledDown` |
+| `Next` sent the operator to `get terminators` for an offline addressable service. | That list omits those hosts. | `Next` describes the host itself. | `TestNextStepNamesHostOfOfflineAddressableService` |
+| After a start with an empty disk, `audit` also reported an old copy of it. | Witnesses refute an empty disk as they do an old one. | A start that has recorded the loss of the whole access log records no second gap. | `TestEmptyDiskLeavesOneGap` |
