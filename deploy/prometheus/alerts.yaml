@@ -20,7 +20,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: No controller has quorum. Writes are refused, and logins stop when the lease ends.
+          summary: No controller has quorum. Writes are refused. `holdfast cluster status` shows whether and when logins stop.
       - alert: HoldfastLeaseRunningOut
         expr: max(holdfast_logins_remaining_seconds) < 300 and max(holdfast_quorum) == 0
         labels: {severity: critical}

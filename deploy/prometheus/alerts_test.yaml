@@ -14,7 +14,7 @@ tests:
         alertname: HoldfastNoQuorum
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No controller has quorum. Writes are refused, and logins stop when the lease ends."}
+            exp_annotations: {summary: "No controller has quorum. Writes are refused. `holdfast cluster status` shows whether and when logins stop."}
       - {eval_time: 6m, alertname: HoldfastLeaseRunningOut}
       - eval_time: 7m
         alertname: HoldfastLeaseRunningOut

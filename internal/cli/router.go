@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/router"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/metrics"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -105,9 +107,14 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 					return err
 				}
 			}
-			_, credentials, err := loadRouter(configFile)
+			loaded, credentials, err := loadRouter(configFile)
 			if err != nil {
 				return err
+			}
+			if isArchived, err := controllers.ArchiveForeignState(loaded.DataDirectory, credentials); err != nil {
+				return fmt.Errorf("router %s is enrolled, but cannot use data directory %s: %w", credentials.Name, loaded.DataDirectory, err)
+			} else if isArchived {
+				fmt.Fprintf(a.stderr, "holdfast: warning: %s held the state of another router, whose files now end in %s\n", loaded.DataDirectory, controllers.FormerStateSuffix)
 			}
 			return a.writeSummary(map[string]string{"name": credentials.Name, "config_file": configFile},
 				"Enrolled router %s. Start it with: holdfast router run --config %s", credentials.Name, configFile)

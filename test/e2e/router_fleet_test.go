@@ -56,6 +56,25 @@ func TestRoutersEnrollWithReusableKey(t *testing.T) {
 	c.runAsAdmin("get", "services", "--state", "online").requireExit(2).requireOutput("only to routers and devices")
 }
 
+func TestRouterInitReusesDirectoryOfDeletedRouter(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t, "--controllers", "1")
+	token := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--key", "sites", "--routers", "--region", "east")).Token
+	directory, address := c.resolvePath("site"), c.ports.NextAddress()
+	for _, name := range []string{"former", "successor"} {
+		runHoldfast(t, "router", "init", "--token", token, "--name", name, "--out", directory, "--address", address).requireExit(0)
+		started := &node{Name: name, API: address, Command: []string{binaryPath, "router", "run", "--config", c.resolvePath("site/router.yaml")}}
+		c.startNodes(started)
+		waitUntil(t, convergenceTimeout, "router "+name+" is online, and has saved its state", func() error {
+			_, err := os.Stat(c.resolvePath("site/data/router-state"))
+			return checkCondition(err == nil && len(c.listItems("routers", name, "--state", "online")) == 1, "error = %v", err)
+		})
+		started.Kill()
+		c.runAsAdmin("delete", "router", name).requireExit(0)
+		requireNoError(t, os.Remove(c.resolvePath("site/credentials.pem")))
+	}
+}
+
 // A controller of v0.4.1 would store a key for routers and create identities with it, and an upgraded one would diverge from it.
 func TestRollingUpgradeRefusesRouterKeyAtPreviousController(t *testing.T) {
 	currentPath, _ := useEarlierRelease(t, "HOLDFAST_PREVIOUS_BINARY")

@@ -177,7 +177,7 @@ func startFakes(t *testing.T, count int) ([]*fakeController, string) {
 		mux.Handle(apiv1connect.NewRuntimeServiceHandler(fake))
 		mux.Handle(apiv1connect.NewDeviceServiceHandler(fakeDirectory{controller: fake}))
 		mux.Handle(apiv1connect.NewClusterServiceHandler(fake))
-		mux.Handle(apiv1connect.NewConsoleServiceHandler(fakeConsole{}))
+		mux.Handle(apiv1connect.NewConsoleServiceHandler(fakeConsole{controller: fake}))
 		go func() {
 			_ = fake.server.Serve(tls.NewListener(silenceableListener{listener, &fake.silent}, controller.ServerTLS(pki.ProtocolHTTP2)))
 		}()

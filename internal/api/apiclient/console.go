@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -110,7 +111,11 @@ func (c *Client) DescribeRouter(ctx context.Context, request *apiv1.DescribeRout
 func (c *Client) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
 	newAttempt := func(sent *apiv1.SearchRequest) attemptFunc[apiv1.SearchResponse] {
 		return func(ctx context.Context, e *endpoint) (*apiv1.SearchResponse, error) {
-			return e.console.Search(ctx, sent)
+			response, err := e.console.Search(ctx, sent)
+			if err == nil && hasIgnoredFlag(response, sent.Flag) {
+				return nil, apierror.New(apierror.Unavailable, "controller %s runs v0.4.1, which cannot filter by flag=%q", e.address, sent.Flag)
+			}
+			return response, err
 		}
 	}
 	request = &apiv1.SearchRequest{Query: request.Query, Flag: request.Flag, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
@@ -130,6 +135,12 @@ func (c *Client) Search(ctx context.Context, request *apiv1.SearchRequest) (*api
 	c.ObserveIndex(best.Index)
 	best.HeardRouterIds = nil
 	return best, nil
+}
+
+// hasIgnoredFlag reports whether response has a match without flag, which may be empty.
+func hasIgnoredFlag(response *apiv1.SearchResponse, flag string) bool {
+	lacksFlag := func(match *apiv1.SearchMatch) bool { return flag != "" && !slices.Contains(match.Flags, flag) }
+	return slices.ContainsFunc(response.Groups, func(group *apiv1.SearchGroup) bool { return slices.ContainsFunc(group.Matches, lacksFlag) })
 }
 
 // selectSearchResponse returns the newest response with the most routers, and whether it has every router that another has.

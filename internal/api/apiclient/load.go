@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -13,7 +15,11 @@ import (
 func (c *Client) GetLoad(ctx context.Context, request *apiv1.GetLoadRequest) (*apiv1.GetLoadResponse, error) {
 	gatherLoads := func(itemizedIngressIDs []uint32) ([]*apiv1.GetLoadResponse, error) {
 		return gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.GetLoadResponse, error) {
-			return e.console.GetLoad(ctx, &apiv1.GetLoadRequest{SinceMs: request.SinceMs, ItemizedIngressIds: itemizedIngressIDs})
+			response, err := e.console.GetLoad(ctx, &apiv1.GetLoadRequest{SinceMs: request.SinceMs, ItemizedIngressIds: itemizedIngressIDs})
+			if name := e.getName(); connect.CodeOf(err) == connect.CodeUnimplemented {
+				return &apiv1.GetLoadResponse{Controllers: []string{name}, Gaps: []string{"the counts of " + name + " are missing, because it runs v0.4.1"}}, nil
+			}
+			return response, err
 		})
 	}
 	responses, err := gatherLoads(nil)

@@ -78,6 +78,7 @@ func TestExplainNamesLeaseOfControllersThatRouterReaches(t *testing.T) {
 // fakeConsole hears no router.
 type fakeConsole struct {
 	apiv1connect.UnimplementedConsoleServiceHandler
+	controller *fakeController
 }
 
 func (fakeConsole) DescribeRouter(context.Context, *apiv1.DescribeRouterRequest) (*apiv1.RouterDescription, error) {

@@ -58,3 +58,12 @@ func (d *EpochDraft) Append(command []byte) error {
 	batch.Metadata.SnapshotIndex, batch.Metadata.SnapshotTerm = index, batch.Base.Term
 	return report.Outcomes[0].Err
 }
+
+// Repeat is Append for a command that replaces the refused write at originalIndex. That write's request ID then resolves to its outcome.
+func (d *EpochDraft) Repeat(originalIndex uint64, command []byte) error {
+	if err := d.Append(command); err != nil {
+		return err
+	}
+	d.replica.ReassignLastOutcome(originalIndex)
+	return nil
+}

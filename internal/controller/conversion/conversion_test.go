@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/storage"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
@@ -224,6 +225,24 @@ func TestConvert(t *testing.T) {
 			_, err = m.convert(testCase.options)
 			requireConflict(t, err, "needs no conversion")
 		})
+	}
+}
+
+func TestRequestIDOfRepeatedWriteResolvesAsApplied(t *testing.T) {
+	const droppedIndex = 3
+	for _, skipped := range [][]uint64{nil, {droppedIndex}} {
+		m := newMember(t, 2, nil, putIf(2, newService("a")))
+		must(m.convert(Options{Dropped: &Dropped{All: true}, Skip: skipped}))
+		directory := must(storage.Open(m.disk, dataDirectory))
+		snapshotIndex := must(directory.ReadLog()).Metadata.SnapshotIndex
+		file, state := must(directory.OpenSnapshot(snapshotIndex)), replica.New(credentials.ClusterID, 1, store.New())
+		must(state.Restore(file))
+		requireNoError(t, errors.Join(file.Close(), directory.Close()))
+		abort := must((&peerv1.Proposal{RequestId: fmt.Sprint(droppedIndex), OriginId: 1, Abort: true}).MarshalVT())
+		outcome := must(state.Apply([]*peerv1.Entry{{Index: snapshotIndex + 1, Term: 9, Data: abort}})).Outcomes[0]
+		if isApplied := outcome.Err == nil && !outcome.Aborted; isApplied != (skipped == nil) {
+			t.Errorf("skipped=%v: outcome = %+v", skipped, outcome)
+		}
 	}
 }
 

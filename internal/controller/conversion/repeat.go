@@ -91,7 +91,7 @@ func repeatMissingWrites(draft *consensus.EpochDraft, served, complete *replay, 
 			result.reason = describeRisk(original, newChangeSet(changes), kept)
 		}
 		if err == nil && result.reason == "" {
-			err = draft.Append(command)
+			err = draft.Repeat(original.index, command)
 		}
 		if refusal, isRefused := errors.AsType[*apierror.Error](err); isRefused {
 			result.reason = "it can only be skipped, because a repeat is refused: " + refusal.Message

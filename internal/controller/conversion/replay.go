@@ -144,7 +144,7 @@ func (r *replay) recordWrite(current write) error {
 	current.changeSet, current.isDropped = newChangeSet(changes), current.isDroppable && r.isDropped(current.index)
 	if r.writes = append(r.writes, current); current.isDropped {
 		return apierror.New(apierror.Conflict,
-			"an earlier release dropped this write; the report of the conversion says whether it was repeated")
+			"an earlier release dropped this write, and the conversion did not repeat it")
 	}
 	return nil
 }

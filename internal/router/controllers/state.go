@@ -58,7 +58,7 @@ func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore
 		return nil, err
 	case saved.FormatVersion != stateFormatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this release reads version %d", store.path, saved.FormatVersion, stateFormatVersion)
-	case saved.ClusterId != credentials.ClusterID || saved.RouterId != credentials.ID:
+	case isForeignState(saved, credentials):
 		return nil, fmt.Errorf("%s belongs to router %d of cluster %s, and the credentials to router %d of cluster %s",
 			store.path, saved.RouterId, saved.ClusterId, credentials.ID, credentials.ClusterID)
 	}
