@@ -39,6 +39,10 @@ func checkRequestLimits(transaction *apiv1.Transaction) error {
 // sendManifest is sendTransaction. If the transaction is too large, it sends only the differences, still as one
 // transaction, on condition that the configuration is the one that they were computed from.
 func sendManifest(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
+	if request.DryRun {
+		// A stale controller would omit from a preview the deletions of newer objects.
+		api.ObserveNewestIndex(ctx)
+	}
 	aliases := manifest.ShortenSources(request.Transaction)
 	if checkRequestLimits(request.Transaction) == nil {
 		return sendTransaction(ctx, api, request, aliases)

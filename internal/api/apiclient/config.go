@@ -119,6 +119,17 @@ func (c *Client) List(ctx context.Context, request *apiv1.ListRequest) (*apiv1.L
 	})
 }
 
+// ObserveNewestIndex keeps later reads from controllers that are behind any other reachable one. It needs no quorum.
+// After a failure it does nothing, because the next read then reports the same.
+func (c *Client) ObserveNewestIndex(ctx context.Context) {
+	responses, _ := gatherIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListResponse, error) {
+		return e.config.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CLUSTER_SETTINGS}})
+	})
+	if len(responses) > 0 {
+		c.ObserveIndex(responses[0].Index)
+	}
+}
+
 // CreateEnrollment returns a token for Enroll.
 func (c *Client) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnrollmentRequest) (*apiv1.CreateEnrollmentResponse, error) {
 	request = proto.CloneOf(request)

@@ -165,3 +165,18 @@ func TestExplainIsToldOfRoutersBeyondPartition(t *testing.T) {
 		}
 	})
 }
+
+func TestDryRunAfterObserveNewestIndexRequiresThatIndex(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fakes, identityFile := startFakes(t, 2)
+		for index, fake := range fakes {
+			fake.answer = func() (uint64, error) { return []uint64{9, 13}[index], nil }
+		}
+		c := openConnectedClient(t, identityFile)
+		c.ObserveNewestIndex(t.Context())
+		must(c.Apply(t.Context(), &apiv1.ApplyRequest{DryRun: true, Transaction: &apiv1.Transaction{}}))
+		if _, minIndexes := fakes[0].listRequests(); minIndexes[len(minIndexes)-1] != 13 {
+			t.Errorf("min_indexes=%v at the stale controller, expected 13 last", minIndexes)
+		}
+	})
+}
