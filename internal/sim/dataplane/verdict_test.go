@@ -133,25 +133,27 @@ func (c *controller) checkVerdicts() []dialResult {
 	return results
 }
 
-// checkPrediction crashes a router. What what-if did not predict as lost must still be reachable, and no other router be cut off.
-func (c *controller) checkPrediction(lost *router) {
+// checkPrediction crashes the named routers. what-if must have predicted each service that is then lost, and each router that is cut off.
+func (c *controller) checkPrediction(lostNames []string) {
 	before := c.readView()
-	prediction := must(before.PredictLoss(&apiv1.PredictLossRequest{Routers: []string{lost.name}}, nil)).Items[0]
+	prediction := must(before.PredictLoss(&apiv1.PredictLossRequest{Routers: lostNames}, nil)).Items[0]
 	summariesBefore := before.SummarizeServices()
-	lost.crash(stateSilent)
+	for _, lost := range c.listProcesses(func(p *process) bool { return slices.Contains(lostNames, p.name) }) {
+		lost.crash(stateSilent)
+	}
 	c.checkVerdicts()
 	after := c.readView()
 	for index, service := range serviceNames {
 		id := ids.Service(index + 1)
 		if isLost := summariesBefore[id].IsReachable && !after.SummarizeServices()[id].IsReachable; isLost {
 			if c.counts["lost services"]++; !slices.Contains(prediction.LostServices, service) {
-				c.fail(invariantVerdict, "service=%s is lost with %s, but what-if said %v", service, lost.name, prediction)
+				c.fail(invariantVerdict, "service=%s is lost with %s, but what-if said %v", service, lostNames, prediction)
 			}
 		}
 	}
 	for _, id := range after.Topology().Isolated {
 		if name := c.routers[id-1].name; !slices.Contains(before.Topology().Isolated, id) && !slices.Contains(prediction.CutOffRouters, name) {
-			c.fail(invariantVerdict, "%s is cut off without %s, but what-if said %v", name, lost.name, prediction)
+			c.fail(invariantVerdict, "%s is cut off without %s, but what-if said %v", name, lostNames, prediction)
 		}
 	}
 }
@@ -201,7 +203,7 @@ func TestVerdictsAgreeWithDials(t *testing.T) {
 			}
 		}
 		asked.checkVerdicts()
-		asked.checkPrediction(drawItem(w, w.routers...))
+		asked.checkPrediction(drawItem(w, []string{w.drawProcess(isRouter).name}, drawItem(w, w.hosts...).routerNames))
 		return w
 	})
 }
