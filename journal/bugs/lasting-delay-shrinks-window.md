@@ -22,6 +22,16 @@ One hop in virtual time, on 100 Mbit/s with a round trip of 6 ms. The cells hold
 A download on 4 Mbit/s behind 2 s gets 92% of the line, where it got 0.1%. On real processes the tester's scenario failed 22 of 325 dials before and none after, in one run each.
 With 2% loss at the transit routers and 2,000 pushes a second, the slowest connect took 2.3 s before and 1.5 s after. Two cores did not carry a load at which that scenario stalls streams for longer, so those stalls are traced only on one hop.
 
+`bench link --round-trip 70ms --streams 4` with the kernel's TCP, on two cores, shows no change beyond its noise. Direct TCP got 1.9 and 18.3 to 19.0 Mbit/s, so both versions miss 90% of it in the last three rows.
+
+| Line | Runs | Mbit/s: before; after | Median echo, ms: before; after |
+|---|---|---|---|
+| 20 Mbit/s | 1 | 17.4; 18.1 | 86; 86 |
+| 20 Mbit/s, 1% loss | 1 | 17.9; 18.1 | 84; 81 |
+| 2 Mbit/s | 4 | 1.59 to 1.68; 1.67 to 1.69 | 95 to 188; 95 to 183 |
+| 20 Mbit/s, jitter of 15 ms | 1 | 15.1; 13.0 | 154; 137 |
+| The same, and 1% loss | 4 | 7.4 to 13.3; 7.7 to 14.9 | 115 to 141; 117 to 187 |
+
 **Failed attempts.**
 
 | Attempt | Result |
