@@ -128,7 +128,9 @@ func TestRollingUpgradeOfLaterTunnelKeepsDNS(t *testing.T) {
 	}
 	binaryPath = previousPath
 	s := startGatewaySite(t)
-	s.applyManifest(`{"kind": "Service", "name": "erp", "addresses": ["erp.corp.example"]}
+	// The cluster's address is uncovered, because earlier releases can fail to reach a covered one on busy cores.
+	s.applyManifest(`{"kind": "Service", "name": "lan", "attributes": ["warehouse"]}
+		{"kind": "Service", "name": "erp", "addresses": ["erp.corp.example"]}
 		{"kind": "Policy", "name": "erp", "action": "dial", "identities": {"names": ["server"]}, "services": {"names": ["erp"]}}`).requireExit(0)
 	servers := s.startUnlistedServers()
 	// This name gives the last rank but one.
