@@ -112,7 +112,7 @@ test("a verdict uses the last of 122 services, and an address selects its servic
   assert.equal(new Set(await fixture.collectPages("May reach")).size, serviceCount + 3);
   await page.fill("input[name=service]:visible", "printer-121.site12.example:9100");
   await page.keyboard.press("Enter");
-  await waitForText(".verdict", /the host is down[^]*Checked for service printer-121/);
+  await waitForText(".verdict", /the configuration does not let the host serve[^]*is disabled[^]*Checked for service printer-121/);
 });
 
 test("a busy service shows who reached it in a chosen period", async () => {
