@@ -210,6 +210,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Faults on separate machines](real-machine-faults.md)
 - [Two test targets, and one queue for the slow tests](test-targets.md)
 - [The tests of upgrade and conversion in CI](upgrade-tests-in-ci.md)
+- [Tests on a machine that stalls](tests-under-stalls.md)
 - [A second review of changed tests](test-reviews.md)
 - [Existing tests that changed for v0.5.1](changed-tests-v0.5.1.md)
 - [The state of v0.5.1's fixes](v0.5.1-first-fixes.md)
@@ -234,3 +235,4 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [What the work on speed gained, on a quiet machine](speed-measurements.md)
 - [The return of a region at full size](return-of-a-region.md)
 - [Checking the promises after the feed](promise-check-feed.md)
+- [The fires at full size, after the repair budget](fires-at-full-size.md)

@@ -2,10 +2,12 @@
 
 **Rule.** When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and somebody who did not write the change checks it.
 
+The later fixes, from 7deaeec9 on, have [their own section](#the-later-fixes).
+
 **Method.** The checker is a model that wrote none of these changes. It read the diff from 8a3d2f00 to 3a46e4e6 of every test file that lost a line, and the lines that were added inside existing tests.
 It ran only two experiments, named below. "Checked by a tester" marks the verdict of another model, given at c3f34d85.
 
-**Result.** No test file was deleted, and no timeout or bound was raised. Five tests are weaker: one by an omission, and four because a fix changed the behavior.
+**Result.** In that range no test file was deleted, and no timeout or bound was raised. Five tests are weaker: one by an omission, and four because a fix changed the behavior.
 
 ## Weaker
 
@@ -50,3 +52,44 @@ It ran only two experiments, named below. "Checked by a tester" marks the verdic
 | Tests of `relay`, `score`, `routing`, `manifest` and `intercept` | Changed signatures and names | Changed code | As strict. `LateDelay` is still 50 ms. |
 | `TestRouterReachesControllerThroughNeighbor`, `TestShutdownReportsUndeliveredData`, `TestConversion`, `TestBindingExamplesSurviveLossOfThreeControllers` | Setup moved into a helper. | Other tests share it. | As strict |
 | `acceptStream` of the data plane's simulation, `test/isolate` | An optional hook, and a `-run` flag | New tests | As strict |
+
+## The later fixes
+
+The reasons are those of each change's author. A verdict is that of a tester (a model) that did not write the change.
+
+### Changes of an expectation or a workload
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| `TestDistantReadThatWaitsForDiskIsRefusedInTime`, formerly `TestKnownIssueDistantReadThatWaitsForDiskIsRefusedLate` | A proved read is timed from the loss of quorum. The product is unchanged. | It counted 1 s from a client's start that preceded the loss. The bound on a read without a proof stays. | Unchecked |
+| `TestRepeatedRotationReturnsRoutersToARestoreUnderARetiredRoot`, formerly `TestKnownIssueRestoreUnderRetiredRootStrandsRouters` | Requires the refusal, and its remedy. The product is unchanged, and the known issue stays. | [A thief of those files holds the same keys](bugs/open-credential-issues.md). | Unchecked |
+| `TestSurvivorThatMissedARevocationIssuesSessions`, formerly `TestKnownIssueSurvivorThatMissedARevocationIssuesNoSession` | Causes a real revocation. | It committed an unusable key itself, which no fix could change. | Unchecked |
+| `TestSuddenOverloadOfEgressesRefusesEveryDialInTime`, formerly `TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly` | Requires timely refusals. The product is unchanged. | [It no longer showed slow refusals](bugs/overload-still-open.md#a-later-measurement), only a rare one that also matches `OUTCOME_UNKNOWN`. | Unchecked |
+| `TestClientLeavesIngressWithNoLinkForRouterWithNoController` | Requires that the client stays at router 1, and cuts that router's links. The bounds are the same. | Its setup required [a needless move](bugs/client-moved-to-standby-without-controller.md). | Unchecked |
+| `TestIdleStreamMovesToStandbyWithLinkThatIngressHasLost`, formerly an expected failure | Also cuts the standby's link to router 6. | The fix needs a route of the standby on the surviving path. The other case is `TestKnownIssueIdleStreamMissesStandbyWhoseRoutesAvoidItsPath`. | Unchecked |
+| `TestBindingKnownIssueExitGivesEOFToUnfinishedStream` | Deleted. Its Python case is a scenario that requires all data. Of its two Java scenarios, `replace_handler_after_writes` expects a socket's EOF. | Python is fixed, and Java [only if a write follows the replacement](bugs/java-replaced-handler-hides-failure.md). | Unchecked |
+| `TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults` | Gains a flush, a bound socket and a device with its own search domain. A sixth fault changes each seed's order. | Tests of fixes | Unchecked |
+| `TestMinorityServesAndRefusesWrites` | A refusal over 1 s is measured again, twice at most, if the machine stalled during that command. | [A stall proves nothing](tests-under-stalls.md). A pass still needs a refusal within 1 s. | Unchecked |
+| `TestRun`, `TestWorkersAgreeWithoutCoordination` | A run that fails only the refusal within 1 s, beside a generator's lag of 100 ms or more, is inconclusive. The workers have 60 s for their setup, not 15 s. | [Both failed under random pauses](tests-under-stalls.md). | Unchecked |
+| The tests of `apiclient` with fake controllers | Run on a simulated clock and network, with no repetition or excuse. `TestRefusedReadDoesNotWaitForASilentController` allows 875 ms and `TestLinearizableRuntimeReadHasADeadline` 1 s, where both allowed 5 s. | [One depended on the machine's load](bugs/paused-client-asked-no-second-controller.md). Other packages cover real TCP. | Unchecked |
+| `deploy/prometheus/alerts_test.yaml` | Expects the new summary of `HoldfastNoQuorum`. | The old one was false for a sole voter. | Unchecked |
+| `TestAddressableServiceHasOrdinaryDiagnosis` | One more case | Test of a fix | Unchecked |
+| The console's test of a verdict with 122 services | Expects "the configuration does not let the host serve", not "the host is down". | Its terminator is disabled, so the old verdict was false. | Unchecked |
+
+### Expected failures that became assertions
+
+| Test | Verdict |
+|---|---|
+| `TestJoiningControllerIsTheSecondDiskOfASoleVoter`, `TestSoleVoterAnswersInTimeBesideOneWayLinks` | Unchecked |
+| `TestClientDoesNotMoveToStandbyWithoutController`, `TestEditOfPreviousReleaseDeniesOnlyItsClientsBesideAStaleSurvivor` | Unchecked |
+| `TestStrictReversePathFilterAdmitsRepliesOfPolicyRoute`, `TestSearchOfMasqueradedDeviceGetsNoPublicAddress` | Unchecked |
+| `TestLateAnswerDoesNotDelayLeavingSilentIngress` | Unchecked |
+
+### Changes of helpers only
+
+| Test | Change | Verdict |
+|---|---|---|
+| The data plane's simulation | Its controllers keep a presence table, and its routers are told that their timers are late, as real ones are. `hasUsablePath` counts a controller behind a neighbor in one new test. | Unchecked |
+| `TestClusterOfOneGrowsOnlyIfItCanRecordThat`, `TestLargeIPv4ReplyPassesLinkWithSmallerMTU` | Share their setup with a new test. | Unchecked |
+| `TestKnownIssueFlushedRulesetLetsBoundSocketSendInClear`, `fakeSystem` of `intercept` | A new skip message, and one more method | Unchecked |
+| `lineLoad.measure` of `transport` | Reads the line's delay under its mutex. | Unchecked |

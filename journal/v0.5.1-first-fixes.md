@@ -1,7 +1,7 @@
 # The state of v0.5.1's fixes
 
 v0.5.1 adds no feature. Models wrote the fixes, and other models that had not written them tested them on real processes. Each bug has a file in [bugs/](bugs).
-The open ones are in the [known issues](../docs/known-issues.md).
+This file describes 7deaeec9. Many of the bugs that it calls open were fixed later, and those that remain are in the [known issues](../docs/known-issues.md).
 
 ## Reproductions
 
