@@ -74,8 +74,12 @@ func TestSurvivorThatMissedARevocationIssuesSessions(t *testing.T) {
 	c.StartControllers()
 	earlier := c.loginAt(4)
 	c.ApplyTransaction(store.BuildActivation())
-	index := c.PutObjects(&apiv1.Identity{Name: "scanner"}).Index
-	c.WaitUntil("the requester has a new status of the survivor", func() bool { return c.Controllers[1].Status().Members[4].Index >= index })
+	// The requester ignores the keys in a status until its own first renewal. Only a later status can make the survivor ready again.
+	isSurvivorReady := func() bool { return c.Controllers[1].Status().Members[4].Ready }
+	c.StopControllers(4)
+	c.WaitUntil("the requester has lost the survivor", func() bool { return !isSurvivorReady() })
+	c.StartControllers()
+	c.WaitUntil("the requester has a new status of the survivor", isSurvivorReady)
 	c.StopControllers(4)
 	c.WaitUntil("another controller leads", func() bool {
 		_, err := c.Admin.TransferLeader(t.Context(), "c1")

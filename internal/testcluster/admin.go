@@ -21,8 +21,8 @@ const (
 	pollInterval = 5 * time.Millisecond
 )
 
-// transientCodes are the results of an election, which a busy machine can cause at any time.
-var transientCodes = []apierror.Code{apierror.NoQuorum, apierror.OutcomeUnknown, apierror.NotReady, apierror.StaleReplica}
+// transientCodes are the results of an election or of a long wait in a queue, which a busy machine can cause at any time.
+var transientCodes = []apierror.Code{apierror.NoQuorum, apierror.OutcomeUnknown, apierror.NotReady, apierror.StaleReplica, apierror.Overloaded}
 
 // WaitUntil polls condition, and fails the test after WaitTimeout.
 var WaitUntil = poll.Schedule{Timeout: WaitTimeout, Interval: pollInterval}.RequireCondition
