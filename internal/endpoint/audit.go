@@ -13,8 +13,13 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// auditRetryInterval is the wait for an audit's answer, which crosses each hop in the background class.
-const auditRetryInterval = protocol.AuditInterval / 4
+const (
+	// auditRetryInterval is the wait for an audit's answer, which crosses each hop in the background class.
+	auditRetryInterval = protocol.AuditInterval / 4
+	// routerAuditRate is the streams a second that a listener lists after a bind. At full speed, the audit of a busy
+	// host would take all that it, the router and a controller have left, just after a fault.
+	routerAuditRate = 40_000
+)
 
 // auditState follows an association's audits, which find circuits that only one side still holds.
 type auditState struct {
@@ -112,17 +117,29 @@ func newAudit(hosts []*hostEnd) *wirev1.Audit {
 // AuditRouter lists every circuit to a router that has just accepted the listener's bind, which then judges them all.
 // It may have restarted, or have sent a denial or an attribute record on a connection that has ended.
 func (l *Listener) AuditRouter(now clock.Instant, router ids.Router) {
-	visitInSteps(l.endpoint, now, &l.associations, 1, func(now clock.Instant, batch []*association) {
-		audited := batch[0]
-		header := protocol.Header{
-			Path: audited.findPathFrom(router), Kind: protocol.KindMessage, IsReturn: true, Incarnation: audited.incarnation, Binding: l.binding,
+	remaining := l.associations.CloneValues()
+	timer := new(clock.Timer)
+	timer.Fire = func(now clock.Instant) {
+		streamCount := 0
+		for ; len(remaining) > 0 && streamCount < stepSize; remaining = remaining[1:] {
+			streamCount += 1 + remaining[0].streams.Len()
+			remaining[0].auditRouter(now, router)
 		}
-		visitInSteps(l.endpoint, now, &audited.streams, protocol.MaxAuditSize, func(_ clock.Instant, hosts []*hostEnd) {
-			if audit := newAudit(hosts); len(audit.Circuits) > 0 {
-				audit.IsForEgress = true
-				l.send(protocol.FlagBackground, &header, encodeMessage(&wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Audit{Audit: audit}}))
-			}
-		})
+		if len(remaining) > 0 {
+			l.endpoint.config.Timers.Schedule(timer, now.Add(time.Duration(streamCount)*time.Second/routerAuditRate))
+		}
+	}
+	timer.Fire(now)
+}
+
+func (a *association) auditRouter(now clock.Instant, router ids.Router) {
+	l := a.listener
+	header := protocol.Header{Path: a.findPathFrom(router), Kind: protocol.KindMessage, IsReturn: true, Incarnation: a.incarnation, Binding: l.binding}
+	visitInSteps(l.endpoint, now, &a.streams, protocol.MaxAuditSize, func(_ clock.Instant, hosts []*hostEnd) {
+		if audit := newAudit(hosts); len(audit.Circuits) > 0 {
+			audit.IsForEgress = true
+			l.send(protocol.FlagBackground, &header, encodeMessage(&wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Audit{Audit: audit}}))
+		}
 	})
 }
 
