@@ -12,6 +12,10 @@ Each order of an upgrade is a top-level test, so that `test/isolate` runs them s
 
 The second group was not shown to be reliable, and repeating its refused writes would have eased it. It belongs in CI once it has passed several times on a machine of CI's size.
 
+Five later runs passed on four shared cores, in 260 to 293 s each: three at once from v0.5.0, and two from v0.4.1 beside a compiler and other tests. The `NO_QUORUM` did not recur, so its cause is unconfirmed.
+A leader that stands still for over 800 ms [would explain it](bugs/short-pause-refused-requests.md). CI's machine has stalled for about 700 ms, and these tests allow no refusal.
+One failure in eleven runs is too many for six runs in every CI, so they stay out. Run `make test-upgrade` before a release.
+
 ## Earlier edits of tests, checked by a model that had not made them
 
 | Edit | Finding |
