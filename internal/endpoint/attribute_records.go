@@ -28,10 +28,33 @@ type attributeRecordKey struct {
 	identity   ids.Identity
 	keyPrefix  uint64
 	isComplete bool
+	// sender is 0, except in the key of an entry that has only a sequence.
+	sender routerRoles
+}
+
+// routerRoles is a set of the routers at the ends of a circuit.
+type routerRoles uint8
+
+const (
+	roleIngress routerRoles = 1 << iota
+	roleEgress
+)
+
+// findAttributeSenders returns the routers that have preceded an open with the caller's attributes.
+func findAttributeSenders(flags protocol.Flags, open *protocol.Header) (senders routerRoles) {
+	if flags&protocol.FlagFollowsAttributes != 0 {
+		senders |= roleIngress
+	}
+	if string(open.Pass) == protocol.PassFollowsAttributes {
+		senders |= roleEgress
+	}
+	return senders
 }
 
 type attributeRecord struct {
 	*wirev1.AttributeRecord
+	// sequence is the greatest of the circuits whose open the key's sender has preceded.
+	sequence uint64
 	// expiresAt is on Config.Clock.
 	expiresAt clock.Instant
 }
@@ -46,28 +69,50 @@ type attributeRecordTable struct {
 	timer     clock.Timer
 }
 
-// findRecord returns nil if key has no record, or one that has expired.
-func (t *attributeRecordTable) findRecord(source clock.Clock, key attributeRecordKey) *wirev1.AttributeRecord {
+// findRecord returns the zero value if key has no entry, or one that has expired.
+func (t *attributeRecordTable) findRecord(source clock.Clock, key attributeRecordKey) attributeRecord {
 	found, isFound := t.current[key]
 	if !isFound {
 		found, isFound = t.previous[key]
 	}
 	if !isFound || source.Now() >= found.expiresAt {
-		return nil
+		return attributeRecord{}
 	}
-	return found.AttributeRecord
+	return found
 }
 
-// addRecord keeps the record with the greater index.
-func (t *attributeRecordTable) addRecord(source clock.Clock, key attributeRecordKey, added *wirev1.AttributeRecord) {
-	if added.Index < t.findRecord(source, key).GetIndex() {
-		return
+// addRecord keeps the greater index or sequence, and renews the entry either way.
+func (t *attributeRecordTable) addRecord(source clock.Clock, key attributeRecordKey, added attributeRecord) {
+	if held := t.findRecord(source, key); added.GetIndex() < held.GetIndex() || added.sequence < held.sequence {
+		added = held
 	}
 	now := source.Now()
 	if t.current == nil || now >= t.rotatesAt || len(t.current) >= maxAttributeRecordCount {
 		t.current, t.previous, t.rotatesAt = map[attributeRecordKey]attributeRecord{}, t.current, now.Add(attributeRecordLifetime)
 	}
-	t.current[key] = attributeRecord{added, now.Add(attributeRecordLifetime)}
+	added.expiresAt = now.Add(attributeRecordLifetime)
+	t.current[key] = added
+}
+
+// recordPrecededOpen notes a message with attributes that precedes an open. It must precede storeAttributeRecords, so that the table drops this note first.
+func (l *Listener) recordPrecededOpen(header *protocol.Header, message *wirev1.CircuitMessage) {
+	key := attributeRecordKey{source: getAssociationKey(header), identity: header.Identity, sender: roleIngress}
+	switch records := message.AttributeRecords; {
+	case header.Sequence == 0 || len(records)+len(message.AttributeStatement) == 0:
+		return
+	case header.Identity == 0 && len(records) > 0:
+		key.identity, key.sender = ids.Identity(records[0].IdentityId), roleEgress
+	}
+	l.attributeRecords.addRecord(l.endpoint.config.Clock, key, attributeRecord{sequence: header.Sequence})
+}
+
+// lacksAttributes reports whether a message that has preceded open was lost. That of a later circuit is at least as recent.
+func (l *Listener) lacksAttributes(open *pendingOpen) bool {
+	lacksMessage := func(sender routerRoles) bool {
+		key := attributeRecordKey{source: getAssociationKey(&open.header), identity: open.header.Identity, sender: sender}
+		return open.attributeSenders&sender != 0 && l.attributeRecords.findRecord(l.endpoint.config.Clock, key).sequence < open.header.Sequence
+	}
+	return open.attributeSenders != 0 && (lacksMessage(roleIngress) || lacksMessage(roleEgress))
 }
 
 // storeAttributeRecords takes those of a message with header.
@@ -81,7 +126,8 @@ func (l *Listener) storeAttributeRecords(now clock.Instant, header *protocol.Hea
 	}
 	for _, record := range records {
 		if len(record.AttributeHashes) <= protocol.MaxAttributeCount {
-			table.addRecord(l.endpoint.config.Clock, attributeRecordKey{source, ids.Identity(record.IdentityId), record.KeyPrefix, record.IsComplete}, record)
+			key := attributeRecordKey{source: source, identity: ids.Identity(record.IdentityId), keyPrefix: record.KeyPrefix, isComplete: record.IsComplete}
+			table.addRecord(l.endpoint.config.Clock, key, attributeRecord{AttributeRecord: record})
 		}
 	}
 	if header.Sequence == 0 {
@@ -121,8 +167,8 @@ func (c *Conn) adoptRecords(host *hostEnd) (hasLost bool) {
 	}
 	adoptFrom := func(source associationKey) {
 		for _, isComplete := range [...]bool{true, false} {
-			key := attributeRecordKey{source, host.caller.Identity, host.caller.KeyPrefix, isComplete}
-			hasLost = c.adoptRecord(host, l.attributeRecords.findRecord(l.endpoint.config.Clock, key)) || hasLost
+			key := attributeRecordKey{source: source, identity: host.caller.Identity, keyPrefix: host.caller.KeyPrefix, isComplete: isComplete}
+			hasLost = c.adoptRecord(host, l.attributeRecords.findRecord(l.endpoint.config.Clock, key).AttributeRecord) || hasLost
 		}
 	}
 	if host.association != nil {

@@ -235,6 +235,7 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 	if message.UnmarshalVT(body) != nil {
 		return
 	}
+	l.recordPrecededOpen(header, message)
 	if l.storeAttributeRecords(now, header, message.AttributeRecords); !l.applyStatements(now, header.Path, message) {
 		return
 	}

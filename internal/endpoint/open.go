@@ -20,9 +20,11 @@ import (
 //	queued --its turn, or shed, with a session----------------------> admitted or refused
 //	queued --closed, denied, or shed with no session----------------> dropped, and the client repeats it
 type pendingOpen struct {
-	flags   protocol.Flags
-	header  protocol.Header
-	segment []byte
+	flags protocol.Flags
+	// attributeSenders is from findAttributeSenders.
+	attributeSenders routerRoles
+	header           protocol.Header
+	segment          []byte
 	// envelope aliases segment.
 	envelope secure.Envelope
 	// alternate is nil, or the latest copy that differs. A router may have altered this one, and not that.
@@ -36,6 +38,10 @@ type pendingOpen struct {
 // retain makes o independent of the frame's buffer, and returns it.
 func (o *pendingOpen) retain() *pendingOpen {
 	o.segment, o.header.Pass = bytes.Clone(o.segment), nil
+	if o.attributeSenders&roleEgress != 0 {
+		// handleOpen may see the header again.
+		o.header.Pass = []byte(protocol.PassFollowsAttributes)
+	}
 	_ = o.envelope.Parse(o.segment) // The original was well formed.
 	return o
 }
@@ -64,7 +70,7 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	if first != nil && (bytes.Equal(first.segment, segment) || len(segment) > protocol.MaxDuplicatedOpenSize) {
 		return
 	}
-	open := &pendingOpen{flags: flags, header: *header, segment: segment, envelope: envelope}
+	open := &pendingOpen{flags: flags, attributeSenders: findAttributeSenders(flags, header), header: *header, segment: segment, envelope: envelope}
 	source, scheduler := l.sessions.Get(envelope.Stream.Session), l.endpoint.scheduler
 	switch {
 	case first != nil:
@@ -138,6 +144,10 @@ func (l *Listener) admitOpen(now clock.Instant, open *pendingOpen, source *sessi
 	incoming := open.content
 	if source.confirmed.Contains(number) || !incoming.Has(stream.FlagCreate) {
 		l.closeCircuit(header, errUnknownStream)
+		return
+	}
+	if refusal == nil && !source.seen.Contains(number) && l.lacksAttributes(open) {
+		// The client repeats the open, and the routers their messages.
 		return
 	}
 	if err := cmp.Or(l.recordOpen(source, number), refusal, l.checkOpen(now, source, getNetwork(incoming.Has(stream.FlagPacketFlow)))); err != nil {

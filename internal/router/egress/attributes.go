@@ -8,7 +8,9 @@ import (
 )
 
 // An egress tells a host of a client's lost attribute when it learns of it, before each open that a token with that attribute
-// could make, and whenever an audit still names it. A message is lost only with the host's connection, and the next bind brings an audit.
+// could make, and whenever an audit still names it.
+
+var passFollowsAttributes = []byte(protocol.PassFollowsAttributes)
 
 func (a *access) getCaller() policy.Party {
 	return policy.Party{ID: a.identity, KeyPrefix: a.keyPrefix}
@@ -26,9 +28,10 @@ func (e *Egress) sendAttributes(entry *access, sequence uint64) (isSent bool) {
 	return true
 }
 
-func (e *Egress) precedeOpen(entry *access, sequence uint64) {
-	if e.pool.Feed.FindAttributeWithdrawal(entry.identity) != 0 {
-		e.sendAttributes(entry, sequence)
+// precedeOpen sends the client's record if a token may predate a loss, and then marks open, which may outlive that message.
+func (e *Egress) precedeOpen(entry *access, open *protocol.Header) {
+	if e.pool.Feed.FindAttributeWithdrawal(entry.identity) != 0 && e.sendAttributes(entry, open.Sequence) {
+		open.Pass = passFollowsAttributes
 	}
 }
 

@@ -76,7 +76,7 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 	}
 	if !entry.isHeld && !e.mustHold(entry, header, isNew) {
 		if header.Kind == protocol.KindOpen {
-			e.precedeOpen(entry, header.Sequence)
+			e.precedeOpen(entry, header)
 		}
 		e.followAllow(now, entry)
 		return true

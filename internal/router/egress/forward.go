@@ -27,7 +27,7 @@ func (e *Egress) HandleFrame(now clock.Instant, flags protocol.Flags, header *pr
 }
 
 func (e *Egress) forwardFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
-	flags = computeHostFlags(flags, header.Kind)
+	flags = computeHostFlags(flags, header)
 	bound := e.terminators.Get(header.Binding)
 	if bound != nil && header.Kind == protocol.KindOpen {
 		e.enforceHostDenial(now, bound)
@@ -49,8 +49,10 @@ func (e *Egress) forwardFrame(now clock.Instant, flags protocol.Flags, header *p
 
 // computeHostFlags makes the frames sheddable that a host's lateness causes: copies, pings and an ingress's probes.
 // Their senders each stay within a credit, but thousands of them together would keep the host late.
-func computeHostFlags(flags protocol.Flags, kind protocol.Kind) protocol.Flags {
-	if flags&(protocol.FlagRepair|protocol.FlagPing|protocol.FlagSheddable) != 0 || kind == protocol.KindMessage && flags&protocol.FlagUrgent != 0 {
+// A message that precedes an open is sheddable only if the open is.
+func computeHostFlags(flags protocol.Flags, header *protocol.Header) protocol.Flags {
+	isProbe := header.Kind == protocol.KindMessage && header.Sequence == 0 && flags&protocol.FlagUrgent != 0
+	if flags&(protocol.FlagRepair|protocol.FlagPing|protocol.FlagSheddable) != 0 || isProbe {
 		return flags&^protocol.FlagMarked | protocol.FlagSheddable
 	}
 	return flags

@@ -21,7 +21,7 @@ func TestOnlyFramesThatLatenessCausesAreSheddable(t *testing.T) {
 		"probe":                      {protocol.KindMessage, urgent, urgent | sheddable},
 		"client that feigns backlog": {protocol.KindSegment, urgent | marked | sheddable, urgent | sheddable},
 	} {
-		if flags := computeHostFlags(testCase.flags, testCase.kind); flags != testCase.expected {
+		if flags := computeHostFlags(testCase.flags, &protocol.Header{Kind: testCase.kind}); flags != testCase.expected {
 			t.Errorf("%s: flags=%07b, expected %07b", name, flags, testCase.expected)
 		}
 	}

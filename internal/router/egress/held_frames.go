@@ -48,10 +48,12 @@ func (e *Egress) dropHeldFrames(entry *access) {
 // releaseHeldFrames ends the wait of entry, and passes its frames to the host.
 func (e *Egress) releaseHeldFrames(entry *access) {
 	for _, frame := range entry.held {
+		var header protocol.Header
+		body, _ := header.Parse(frame.encoded) // holdFrame has encoded it.
 		if frame.isOpen {
-			e.precedeOpen(entry, frame.flow.Circuit)
+			e.precedeOpen(entry, &header)
 		}
-		entry.terminator.host.conn.Send(frame.flow, protocol.FrameRouted, frame.flags, frame.encoded, nil)
+		entry.terminator.host.conn.Send(frame.flow, protocol.FrameRouted, frame.flags, header.Append(e.scratch[:0]), body)
 	}
 	e.dropHeldFrames(entry)
 }

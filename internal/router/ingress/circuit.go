@@ -221,6 +221,7 @@ func (c *circuit) sendOnRoute(now clock.Instant, isOpen bool, flags protocol.Fla
 		target.sendStatement(now, flags, *header)
 		if message := c.client.newAttributeMessage(now); message != nil {
 			target.sendMessage(now, flags, *header, message)
+			flags |= protocol.FlagFollowsAttributes
 		}
 	}
 	if target.links.Send(now, flags, header, segment) {

@@ -38,8 +38,6 @@ type serverOracle struct {
 	// resetBound is how long a presented attribute may outlast both its loss and settledAt, before which faults may hide the loss.
 	resetBound time.Duration
 	settledAt  clock.Instant
-	// mayLoseMessages says that an open may arrive without the message that precedes it.
-	mayLoseMessages bool
 }
 
 type heldAttribute struct {
@@ -136,7 +134,7 @@ func (o *serverOracle) presentStream(end *streamEnd) {
 	o.askAttributes(added)
 	for _, name := range added.told {
 		loss := o.findLoss(end.client.owner, name)
-		if loss != nil && !o.mayLoseMessages && (loss.isKnownAt(end.client.owner) || loss.isKnownAt(end.owner)) {
+		if loss != nil && (loss.isKnownAt(end.client.owner) || loss.isKnownAt(end.owner)) {
 			o.fail(invariantPresentation, "%v opens with attribute=%q, whose loss at index=%d the routers of one end know", end, name, loss.index)
 		}
 	}

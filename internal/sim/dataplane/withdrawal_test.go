@@ -108,6 +108,14 @@ func (w *world) strandSurvivor(edits ...fault) (undo func()) {
 	}
 }
 
+// strandSurvivorBeside is strandSurvivor for an edit of which only the routers with informedIDs learn. It returns once they have only the survivor.
+func (s *script) strandSurvivorBeside(informedIDs []int, edit fault) {
+	uninformed := slices.DeleteFunc(s.listProcesses(isRouter), func(p *process) bool { return slices.Contains(informedIDs, int(p.router.id)) })
+	s.cut(uninformed, s.listProcesses(isController)[:2], false)
+	s.strandSurvivor(edit)
+	s.runFor(10 * time.Second)
+}
+
 // scheduleWithdrawals chooses one of four kinds of run.
 func (o *serverOracle) scheduleWithdrawals(kind uint64, period time.Duration) {
 	w := o.world
@@ -122,11 +130,9 @@ func (o *serverOracle) scheduleWithdrawals(kind uint64, period time.Duration) {
 		w.schedule(w.drawDuration(0, period/4), func() { w.schedule(period/2, strand()) })
 		w.scheduleFaults(period, 1+w.random.IntN(5), w.stopDevice, w.suspendClient)
 	case 2:
-		o.mayLoseMessages = true
 		loseAttributeMessages := func() (undo func()) { return w.dropMessages(namesAttributes) }
 		w.scheduleFaults(period, 1+w.random.IntN(6), loseAttributeMessages, w.replaceHostConnections, w.degradeConnection, w.suspendClient)
 	default:
-		o.mayLoseMessages = true
 		w.scheduleFaults(period, 1+w.random.IntN(10),
 			w.stopController, w.isolateController, w.cutControl, w.strandRouter, w.splitRegions, w.stopRouter, w.stopDevice, w.cutConnection,
 			w.degradeConnection, w.resetConnection, w.replaceHostConnections, w.suspendClient)
@@ -238,18 +244,40 @@ func TestRouterWithholdsAttributeThatNoControllerCanSign(t *testing.T) {
 		t.Run(fmt.Sprint("informed=", informedIDs), func(t *testing.T) {
 			s, o := newPresentingScript(t)
 			s.client.crash(stateExited)
-			uninformed := slices.DeleteFunc(s.listProcesses(isRouter), func(p *process) bool { return slices.Contains(informedIDs, int(p.router.id)) })
-			s.cut(uninformed, s.listProcesses(isController)[:2], false)
-			s.strandSurvivor(func() (undo func()) {
+			s.strandSurvivorBeside(informedIDs, func() (undo func()) {
 				o.setAttributes(s.client, "staff")
 				return nil
 			})
-			s.runFor(10 * time.Second)
 			s.client.restart()
 			opened := s.expectPresented(o, "staff")
 			s.expectPresented(o, "staff")
 			s.runFor(time.Minute)
 			s.expectDelivery(opened.client, time.Second)
+		})
+	}
+}
+
+func TestOpenWaitsForAttributesThatPrecedeIt(t *testing.T) {
+	for _, informedIDs := range [][]int{{1, 2}, {3, 4}, {1, 2, 3, 4}} {
+		t.Run(fmt.Sprint("informed=", informedIDs), func(t *testing.T) {
+			s, o := newPresentingScript(t)
+			s.client.crash(stateExited)
+			s.strandSurvivorBeside(informedIDs, func() (undo func()) {
+				o.setAttributes(s.client, "staff")
+				return nil
+			})
+			deliver := s.dropMessages(namesAttributes)
+			s.client.restart()
+			s.client.dial(serviceNames[0], idlePattern)
+			s.waitUntil("a message is dropped", recoveryBound, func() bool { return s.counts["dropped messages"] > 0 })
+			if s.runFor(time.Second); len(o.streams) > 0 {
+				t.Fatalf("the server was told %q, although no router's message has arrived", o.streams[0].told)
+			}
+			deliver()
+			s.waitUntil("the open is repeated", recoveryBound, func() bool { return len(o.streams) > 0 })
+			if o.askAttributes(o.streams[0]); !slices.Equal(o.streams[0].told, []string{"staff"}) {
+				t.Errorf("attributes = %q, expected only staff", o.streams[0].told)
+			}
 		})
 	}
 }

@@ -21,6 +21,9 @@ const MaxHeaderSize = 192
 // MaxPassSize bounds Header.Pass.
 const MaxPassSize = 40
 
+// PassFollowsAttributes is FlagFollowsAttributes for the egress's message, since no flag is free. It replaces Header.Pass, which no host reads otherwise.
+const PassFollowsAttributes = "\x01"
+
 // Kind says what the body of a routed frame is.
 type Kind uint8
 
@@ -39,8 +42,8 @@ const (
 
 const returnBit = 0x80
 
-// Header precedes the body of a FrameRouted. An egress passes it unchanged to
-// and from a host.
+// Header precedes the body of a FrameRouted. An egress passes it to and from
+// a host, unchanged but for PassFollowsAttributes.
 type Header struct {
 	// Path lists the routers in the frame's direction of travel.
 	Path Path
@@ -52,7 +55,8 @@ type Header struct {
 	// Binding names the listener.
 	Binding ids.Binding
 	// Identity is the dialing identity. It and Sequence are 0 in a KindMessage, except
-	// in a NoListener, which repeats those of the frame that it answers.
+	// in a NoListener, which repeats those of the frame that it answers, and in a message that precedes an open.
+	// That has the open's Sequence, and its Identity if it is from the ingress.
 	Identity ids.Identity
 	Sequence uint64
 

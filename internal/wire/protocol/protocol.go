@@ -69,6 +69,9 @@ const (
 	// FlagFinal marks a client's close that has nothing left to deliver, as far as the ingress, and the host's
 	// acknowledgment of it. The two together end the circuit at the ingress. See Welcome.ends_final_circuits.
 	FlagFinal
+	// FlagFollowsAttributes marks an open that its ingress has preceded with the caller's attributes. A host creates no stream
+	// from it unless that message has arrived. It shares the bit of FlagFinal, which an ingress never passes on.
+	FlagFollowsAttributes = FlagFinal
 )
 
 // Flow is the key of a scheduler's queues. It is the same in both directions
