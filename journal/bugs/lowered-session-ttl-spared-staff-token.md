@@ -8,4 +8,12 @@
 
 **Test.** `TestLoweredSessionTTLEndsLongerStaffSessionAtOnce`.
 
-**Left.** Any other token keeps that one lifetime, as one issued at the edit would have. The replica judges its identity at each open, so it grants nothing that a new login would not.
+## Other tokens, and the last minute
+
+That fix left any other token one more lifetime. A model then found that a refused token, also a staff token, became valid again: controllers and ingresses compared only its remaining time with the limit.
+
+**Fix.** A token also ends once its age exceeds `session_ttl`, so none outlasts one that was issued at the same time under the new limit.
+
+**Tests.** `TestLoweredSessionTTLCountsFromTheLogin` and `TestLoweredSessionTTLRefusesLongerTokenInItsLastMinute`.
+
+**Cost.** After the edit, the next connect of a device whose token is older than the new limit waits for a login.

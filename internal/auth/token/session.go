@@ -300,6 +300,14 @@ func CheckExpiry(expiresAt, now time.Time, maxLifetime time.Duration) error {
 	return nil
 }
 
+// CheckSessionTime is CheckExpiry that also refuses a token which is older than maxLifetime, as one can be after session_ttl was lowered.
+func CheckSessionTime(issuedAt, expiresAt, now time.Time, maxLifetime time.Duration) error {
+	if age := now.Sub(issuedAt); age > maxLifetime && now.Before(expiresAt) {
+		return apierror.New(apierror.Unauthenticated, "session token is older than session_ttl allows: age=%s limit=%s", age, maxLifetime)
+	}
+	return CheckExpiry(expiresAt, now, maxLifetime)
+}
+
 // KeyPrefix returns the first 8 bytes of publicKey, big endian, or 0 if it is shorter.
 func KeyPrefix(publicKey []byte) uint64 {
 	if len(publicKey) < 8 {

@@ -80,7 +80,7 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 	if err != nil {
 		return nil, err
 	}
-	a.sessions.put(identity.ID, cachedSession{digestSession(state, identity, token.HashSession(encoded)), session.ExpiresAt.Unix(), hashServices(view.ServiceIDs)}, now.Unix())
+	a.sessions.put(identity.ID, newCachedSession(digestSession(state, identity, token.HashSession(encoded)), &session, hashServices(view.ServiceIDs)), now.Unix())
 	renewBeforeMs := state.Snapshot.Settings().GetRenewBeforeMs()
 	return &wirev1.LoginReply{
 		Token:            encoded,

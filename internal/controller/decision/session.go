@@ -40,7 +40,7 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 			return cachedSession{}, state.NewError(apierror.Unauthenticated, "the session token is not bound to the key of identity %q", identity.Name)
 		}
 		a.recordUnlistedLoss(state, identity, &session)
-		cached = cachedSession{digest, session.ExpiresAt.Unix(), hashServices(session.ServiceIDs)}
+		cached = newCachedSession(digest, &session, hashServices(session.ServiceIDs))
 		a.sessions.put(identity.ID, cached, state.Status.ClusterTime.Unix())
 	}
 	return cached, state.checkExpiry(cached)
@@ -48,7 +48,7 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 
 func (s *State) checkExpiry(session cachedSession) error {
 	maxLifetime := token.ComputeMaxLifetime(s.Limits().SessionTTL)
-	return s.AddIndex(token.CheckExpiry(time.Unix(session.expirySeconds, 0), s.Status.ClusterTime, maxLifetime))
+	return s.AddIndex(token.CheckSessionTime(time.Unix(int64(session.issuedAtSeconds), 0), time.UnixMilli(session.expiryMs()), s.Status.ClusterTime, maxLifetime))
 }
 
 // hasValidSession reports whether verifySession has accepted the token with tokenHash, and still would.
@@ -77,7 +77,7 @@ func (s *State) resolveKey(key token.KeyID) ed25519.PublicKey {
 	return s.Snapshot.SigningKey(key.Controller, key.Key)
 }
 
-func (s *cachedSession) expiryMs() int64 { return time.Unix(s.expirySeconds, 0).UnixMilli() }
+func (s *cachedSession) expiryMs() int64 { return time.Unix(int64(s.expirySeconds), 0).UnixMilli() }
 
 // CachedTokenCount returns the number of identities with a verified token in memory, expired ones included.
 func (a *Authority) CachedTokenCount() int { return a.sessions.countIdentities() }

@@ -16,10 +16,14 @@ type sessionDigest [16]byte
 // cachedSession holds no pointer, so the garbage collector does not scan the cache.
 type cachedSession struct {
 	digest sessionDigest
-	// expirySeconds is 0 in an unused entry.
-	expirySeconds int64
+	// These are Unix times, and 0 in an unused entry.
+	issuedAtSeconds, expirySeconds uint32
 	// servicesHash is hashServices of the services that the token lists.
 	servicesHash uint64
+}
+
+func newCachedSession(digest sessionDigest, claims *token.Session, servicesHash uint64) cachedSession {
+	return cachedSession{digest, uint32(claims.IssuedAt.Unix()), uint32(claims.ExpiresAt.Unix()), servicesHash}
 }
 
 // sessionCache holds the two latest verified tokens of each identity, because a refresh overlaps
@@ -56,7 +60,7 @@ func (c *sessionCache) put(identity ids.Identity, session cachedSession, nowSeco
 	if nowSeconds > shard.purgeAtSeconds {
 		shard.purgeAtSeconds = nowSeconds + int64(token.MaxSessionLifetime.Seconds())
 		maps.DeleteFunc(shard.byIdentity, func(_ ids.Identity, sessions [2]cachedSession) bool {
-			return max(sessions[0].expirySeconds, sessions[1].expirySeconds) <= nowSeconds
+			return int64(max(sessions[0].expirySeconds, sessions[1].expirySeconds)) <= nowSeconds
 		})
 	}
 	shard.byIdentity[identity] = [2]cachedSession{session, shard.byIdentity[identity][0]}

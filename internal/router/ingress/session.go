@@ -28,8 +28,8 @@ type session struct {
 	attemptedVersion   uint64
 	nextVerificationAt clock.Instant
 
-	// expiryMs is in cluster time. The token opens circuits until usableUntilMs, which is earlier if session_ttl has been lowered.
-	expiryMs, usableUntilMs int64
+	// These are in cluster time. The token opens circuits until usableUntilMs, which is earlier if session_ttl has been lowered.
+	issuedAtMs, expiryMs, usableUntilMs int64
 	// tokenIndex is the log index of the login. At keyIndex, the key with keyID was committed.
 	tokenIndex, keyIndex uint64
 	keyID                token.KeyID
@@ -120,7 +120,7 @@ func (c *Client) verifyToken(now clock.Instant) {
 	s.nextVerificationAt = max(s.nextVerificationAt, now.Add(-(verificationBurst-1)*verificationInterval)).Add(verificationInterval)
 	claims, err := token.VerifySession(s.token, c.ClusterID, replica.FindSigningKey)
 	if err == nil {
-		err = token.CheckExpiry(claims.ExpiresAt, time.UnixMilli(nowMs), token.ComputeMaxLifetime(replica.SessionTTL()))
+		err = token.CheckSessionTime(claims.IssuedAt, claims.ExpiresAt, time.UnixMilli(nowMs), token.ComputeMaxLifetime(replica.SessionTTL()))
 	}
 	isHolder := claims.IdentityID == c.identity && bytes.Equal(claims.PublicKey, c.device.PublicKey)
 	if err == nil && isHolder && nowMs <= c.device.CertificateExpiryMs {
@@ -134,7 +134,7 @@ func (c *Client) adoptSession(now clock.Instant, claims *token.Session, keyIndex
 	s := &c.session
 	s.isUnverified, s.hasLostKey, s.attributes = false, false, claims.Attributes
 	s.expiryMs, s.tokenIndex, s.keyIndex, s.keyID = claims.ExpiresAt.UnixMilli(), claims.Index, keyIndex, claims.KeyID
-	s.usableUntilMs, s.nameHash, s.isRequired = s.expiryMs, protocol.HashName(claims.IdentityName), claims.IsStaff
+	s.issuedAtMs, s.usableUntilMs, s.nameHash, s.isRequired = claims.IssuedAt.UnixMilli(), s.expiryMs, protocol.HashName(claims.IdentityName), claims.IsStaff
 	c.pool.Feed.LearnSession(claims)
 	c.reviewSession(now)
 	c.listServices(now)

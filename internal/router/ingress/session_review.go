@@ -50,10 +50,10 @@ func (c *Client) reviewSession(now clock.Instant) {
 	record, isValid := replica.FindRecord(c.identity)
 	s.isRequired = s.isRequired || record.RequiresSession
 	if nowMs != 0 && replica.Index() >= s.tokenIndex {
-		limitMs := nowMs + token.ComputeMaxLifetime(replica.SessionTTL()).Milliseconds()
+		limitMs := s.issuedAtMs + token.ComputeMaxLifetime(replica.SessionTTL()).Milliseconds()
 		if s.isRequired && s.expiryMs > limitMs {
 			// Only the token stands for the provider's word. The replica judges any other identity at each open.
-			limitMs = nowMs
+			limitMs = min(limitMs, nowMs)
 		}
 		s.usableUntilMs = min(s.usableUntilMs, s.expiryMs, limitMs)
 	}

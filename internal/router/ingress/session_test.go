@@ -249,6 +249,30 @@ func TestLoweredSessionTTLEndsLongerStaffSessionAtOnce(t *testing.T) {
 	}
 }
 
+func TestLoweredSessionTTLCountsFromTheLogin(t *testing.T) {
+	for name, test := range map[string]struct {
+		age                          time.Duration
+		isPresentedEarlier, expected bool
+	}{
+		"young token": {30 * time.Second, true, true},
+		"old token":   {2 * time.Minute, true, false},
+		"new connection in the token's last minute": {token.MaxSessionLifetime - 30*time.Second, false, false},
+	} {
+		f := newFixture(t)
+		if f.announceCluster(t); test.isPresentedEarlier {
+			f.presentToken(t, token.MaxSessionLifetime)
+		}
+		f.now = f.now.Add(test.age)
+		f.announceEdit(t, newClusterRecord(time.Minute, signingKey))
+		if !test.isPresentedEarlier {
+			f.presentToken(t, token.MaxSessionLifetime)
+		}
+		if f.runFor(2 * reviewDelay); f.client.mayUseRouter() != test.expected {
+			t.Errorf("%s: may_use_router=%t, expected %t", name, !test.expected, test.expected)
+		}
+	}
+}
+
 func TestOnlyValidTokenOfTheConnectionGivesSession(t *testing.T) {
 	otherKey := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
 	for name, testCase := range map[string]struct {
@@ -311,7 +335,9 @@ func TestValidTokenDoesNotOutlastTheLease(t *testing.T) {
 	f := newFixture(t)
 	f.announceCluster(t)
 	f.now = f.now.Add(tokenAge)
-	f.presentToken(t, tokenAge+5*time.Minute)
+	claims := newClaims(tokenAge + 5*time.Minute)
+	claims.IssuedAt = claims.IssuedAt.Add(tokenAge)
+	f.client.Present(f.now, issueToken(t, signingKey, claims))
 	wasAllowed := f.client.mayUseRouter()
 	if f.now = f.now.Add(time.Minute); !wasAllowed || f.client.mayUseRouter() {
 		t.Errorf("may_use_router=%t before the end of the lease and %t after it, expected only before", wasAllowed, f.client.mayUseRouter())
