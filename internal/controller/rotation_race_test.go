@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -104,6 +105,34 @@ func TestAdditionThatIsKilledAfterAConcurrentRotationAddsNothing(t *testing.T) {
 		return isRotated.Load()
 	})
 	c.expectControllersUnderRoot(rootKeyFile, 1)
+}
+
+func TestRotationThatIsKilledAfterAConcurrentAdditionOmitsNoController(t *testing.T) {
+	c, directory, rootKeyFile := startCluster(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "root-key.pem")
+	c.ApplyTransaction(store.BuildActivation())
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	var requestCount atomic.Int64
+	// The settings, the status and the members are read before the write.
+	admin := c.connectWithHook(func() {
+		switch requestCount.Add(1) {
+		case 4:
+			c.addSecondController(directory)
+		case 5:
+			kill()
+		}
+	})
+	if err := bootstrap.RotateRoot(ctx, admin, c.Files.RootKeyFile, rootKeyFile); err == nil {
+		t.Fatal("the killed rotation has succeeded")
+	}
+	listing := testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ListResponse, error) {
+		return c.Admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CLUSTER_SETTINGS}, Linearizable: true})
+	})
+	if len(listing.Objects[0].GetClusterSettings().Roots) > 1 {
+		c.expectControllersUnderRoot(rootKeyFile, 2)
+	}
+	c.rotateRoot(c.Files.RootKeyFile, rootKeyFile)
+	c.expectControllersUnderRoot(rootKeyFile, 2)
 }
 
 func TestRepeatedAdditionCertifiesAControllerThatARotationMissed(t *testing.T) {

@@ -10,7 +10,8 @@
 
 **Rejected:** `expected_index` would conflict with every enrollment. A narrower condition in the log would need every member upgraded.
 
-**What remains:** A command that is killed between its write and that read leaves the earlier state, which `retire-ca` reports.
+**A killed command** between its write and that read left the earlier state. From revision 4 the log refuses whichever of the two writes comes second, and `rotate-ca` then repeats its write with the new member.
+`TestRotationThatIsKilledAfterAConcurrentAdditionOmitsNoController` shows it. The second read remains for clusters that are not upgraded.
 
 **Tests:** `TestAdditionThatFollowsAConcurrentRotationIsUndone`, `TestRotationCoversAControllerThatIsAddedBeforeItsWrite`.
 

@@ -40,7 +40,7 @@ func RotateRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile, newRo
 	}
 	rotated := &apiv1.ClusterSettings{Roots: pki.MergeDER([][]byte{successor.Certificate}, settings.Roots), RenewBeforeMs: now.Add(adoptionDelay).UnixMilli()}
 	isCertified := map[uint32]bool{}
-	for transaction := store.Put(rotated); len(members) > 0; transaction = new(apiv1.Transaction) {
+	for transaction := store.Put(rotated); len(members) > 0; {
 		for _, member := range members {
 			certified, err := certifyMember(successor, member, now)
 			if err != nil {
@@ -49,14 +49,20 @@ func RotateRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile, newRo
 			transaction.Puts = append(transaction.Puts, certified)
 			isCertified[member.Id] = true
 		}
-		if _, err := admin.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction}); err != nil {
-			return err
+		// From revision 4 the log refuses a rotation that omits a controller. Before, a second write covers that.
+		_, refusal := admin.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction})
+		if refusal != nil && apierror.CodeOf(refusal) != apierror.Conflict {
+			return refusal
 		}
 		// This read includes the write, and so every addition that preceded it. AddController undoes a later one.
-		if members, err = listControllers(ctx, admin, false); err != nil {
-			return fmt.Errorf("the rotation is committed; repeat the command to check for controllers that were added meanwhile: %w", err)
+		if members, err = listControllers(ctx, admin, refusal != nil); err != nil {
+			return cmp.Or(refusal, fmt.Errorf("the rotation is committed; repeat the command to check for controllers that were added meanwhile: %w", err))
 		}
-		members = slices.DeleteFunc(members, func(member *apiv1.Controller) bool { return isCertified[member.Id] })
+		if members = slices.DeleteFunc(members, func(member *apiv1.Controller) bool { return isCertified[member.Id] }); refusal == nil {
+			transaction = new(apiv1.Transaction)
+		} else if len(members) == 0 {
+			return refusal
+		}
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ const (
 	revisionAuthorityHistory = 2
 	// Revision3 makes every check that depends on the state in the log. docs/formats.md lists its other rules.
 	Revision3 = 3
-	// Revision4 adds checkNameClaims, has_narrow_condition and time_step, and lets a put that states the keys clear self_enrolled.
+	// Revision4 adds checkNameClaims, checkControllerRoots, has_narrow_condition and time_step, and lets a put that states the keys clear self_enrolled.
 	Revision4 = 4
 
 	// MinRevision is the least that every member can apply, and that of every command but an activation.

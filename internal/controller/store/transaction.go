@@ -125,7 +125,7 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	e.activateRevision()
 	for _, step := range []func() error{
 		e.prepareAndDelete, e.checkNameClaimsInLog, e.applyPuts, e.applyUpdates, e.checkEnrollments, e.updateAuthorityHistory, e.recordTimeStep, e.extendBlocksToSubjects,
-		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAddressableServices, e.checkPlacement, e.checkAssertions,
+		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAddressableServices, e.checkPlacement, e.checkControllerRoots, e.checkAssertions,
 	} {
 		if err := step(); err != nil {
 			return nil, err
