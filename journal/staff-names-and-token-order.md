@@ -26,7 +26,7 @@ Names that were shared before, or that a provider exchanges between two enrolled
 The first version returned `CONFLICT`, which promises that nothing has changed. The error now has no code, like that of a block that only some controllers accept.
 Recording a new name is a write, so each controller also keeps in memory the names that it has seen at logins. An exchange during an outage is thus noticed too.
 A restart, or a snapshot from the leader, first lost those names. They now belong to the store and not to one line of snapshots, and a background task saves them in `presented-names`.
-Only a name that differs from the last one causes a save, so ordinary logins still write nothing. A crash before that save loses the name until the person's next login.
+Only a name that differs from the last one causes a save, so ordinary logins still write nothing. The login [waits for that save](bugs/crash-lost-a-presented-name.md).
 A name that the provider has changed, and that no ID token has shown yet, is unknowable.
 
 ## ID tokens were dated against cluster time

@@ -93,3 +93,24 @@ func TestRestartWithoutQuorumKeepsANameFromALogin(t *testing.T) {
 		return strings.HasSuffix(err.Error(), ": bob@corp")
 	})
 }
+
+// The two controllers never run together.
+func TestKnownIssueBlockMissesNameThatOnlyAStoppedControllerHasSeen(t *testing.T) {
+	c := startCluster(t, 3)
+	provider := c.startProvider()
+	c.enrollStaff(issueNamedToken(provider, "1", "ada@corp", time.Minute), "")
+	bob := c.enrollStaff(issueNamedToken(provider, "2", "bob@corp", time.Minute), "")
+	c.loseQuorum(1, 2)
+	idToken := issueNamedToken(provider, "2", "ada@corp", 0)
+	requireCode(t, "login", discard(c.connectStaff(bob, idToken).Login(t.Context(), idToken)), 0)
+	c.StopControllers(0)
+	c.StartController(1, controller.Options{})
+	c.WaitUntil("the block is in force", func() bool {
+		_, err := c.Admin.Block(t.Context(), "ada@corp")
+		if err != nil && strings.HasSuffix(err.Error(), ": bob@corp") {
+			t.Fatal("the known issue no longer shows")
+		}
+		return err == nil
+	})
+	t.Skip("expected failure: the block has succeeded, although bob@corp has logged in under that name")
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -18,11 +19,35 @@ type PresentedNames struct {
 	mutex   sync.Mutex
 	entries map[ids.Identity]presentedName
 	changed chan struct{}
+	// hasSaver is from ExpectSaves. unsaved is nil unless an entry has changed since the last Save began.
+	hasSaver bool
+	unsaved  *pendingSave
+}
+
+// maxSaveDelay is how long after a change the requests with a new name wait for its save, so a stalled disk delays few of them.
+const maxSaveDelay = 500 * time.Millisecond
+
+// pendingSave stands for the changes that one Save writes.
+type pendingSave struct {
+	deadline time.Time
+	finished chan struct{}
+}
+
+// wait accepts nil.
+func (s *pendingSave) wait() {
+	if s != nil {
+		select {
+		case <-s.finished:
+		case <-time.After(time.Until(s.deadline)):
+		}
+	}
 }
 
 type presentedName struct {
 	Name       string `json:"name"`
 	IssuedAtMs int64  `json:"issued_at_ms"`
+	// save is the one that writes Name, or nil.
+	save *pendingSave
 }
 
 const presentedNamesVersion = 1
@@ -38,12 +63,21 @@ func (s *Store) PresentedNames() *PresentedNames { return s.Current().presentedN
 // Changed returns a channel that holds an element after an identity has presented another name.
 func (p *PresentedNames) Changed() <-chan struct{} { return p.changed }
 
-// Encode returns the input of Decode.
-func (p *PresentedNames) Encode() []byte {
+// ExpectSaves makes a request with a new name wait for the Save that must follow each element of Changed. It must precede every login.
+func (p *PresentedNames) ExpectSaves() { p.hasSaver = true }
+
+// Save passes the input of Decode to write, and returns its result. Calls must not overlap.
+func (p *PresentedNames) Save(write func(content []byte) error) error {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	content, _ := json.Marshal(presentedNamesFile{presentedNamesVersion, p.entries})
-	return content
+	started := p.unsaved
+	p.unsaved = nil
+	p.mutex.Unlock()
+	err := write(content)
+	if started != nil {
+		close(started.finished)
+	}
+	return err
 }
 
 // Decode replaces the names. It must precede every login.
@@ -61,23 +95,28 @@ func (p *PresentedNames) Decode(content []byte) error {
 	return nil
 }
 
-// observeName ignores a token that is older than the one before.
-func (p *PresentedNames) observeName(identity *Identity, user *oidc.User) {
+// observeName ignores a token that is older than the one before. It returns nil, or the save that the answer to the token must wait for.
+func (p *PresentedNames) observeName(identity *Identity, user *oidc.User) *pendingSave {
 	name := convertNameClaim(user.Name)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	held, isHeld := p.entries[identity.ID]
 	isKnown := !isHeld && (name == identity.RecordedClaims.GetName() || name == TrimDeviceName(identity.Name))
 	if isKnown || user.IssuedAtMs < held.IssuedAtMs || ValidateName("name", name) != nil {
-		return
+		return nil
 	}
-	p.entries[identity.ID] = presentedName{name, user.IssuedAtMs}
 	if name != held.Name {
+		if p.hasSaver && p.unsaved == nil {
+			p.unsaved = &pendingSave{time.Now().Add(maxSaveDelay), make(chan struct{})}
+		}
+		held.save = p.unsaved
 		select {
 		case p.changed <- struct{}{}:
 		default:
 		}
 	}
+	p.entries[identity.ID] = presentedName{name, user.IssuedAtMs, held.save}
+	return held.save
 }
 
 // listPresenters returns the identities whose presented name is name. It drops the entries that snapshot supersedes.

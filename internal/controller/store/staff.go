@@ -86,7 +86,7 @@ func (s *Snapshot) VerifyIDToken(identity *Identity, idToken string, clusterTime
 	if user.Subject != identity.Staff.Subject {
 		return nil, apierror.New(apierror.Unauthenticated, "ID token is for another subject than identity %q", identity.Name)
 	}
-	s.presentedNames.observeName(identity, user)
+	s.presentedNames.observeName(identity, user).wait()
 	return user, nil
 }
 
