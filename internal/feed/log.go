@@ -5,6 +5,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -24,13 +25,15 @@ type Log struct {
 	changeIndex, lossIndex uint64
 	// No identity has changed after identityIndex.
 	identityIndex uint64
+	// recentLosses is immutable. loadedLosses is its value in the snapshot that the log was loaded from.
+	recentLosses, loadedLosses []*apiv1.IdentityLosses
 }
 
 // LoadLog returns the feed of a state whose history is unknown. No policy, service or
-// router has changed after recordIndex, and no identity after identityIndex.
-func LoadLog(records []*wirev1.FeedRecord, recordIndex, identityIndex uint64) Log {
+// router has changed after recordIndex, and no identity after identityIndex. lost is from RecentLosses.
+func LoadLog(records []*wirev1.FeedRecord, recordIndex, identityIndex uint64, lost []*apiv1.IdentityLosses) Log {
 	changeIndex := max(recordIndex, identityIndex)
-	loaded := Log{changeIndex: changeIndex, lossIndex: changeIndex, identityIndex: identityIndex}
+	loaded := Log{changeIndex: changeIndex, lossIndex: changeIndex, identityIndex: identityIndex, recentLosses: lost, loadedLosses: lost}
 	loaded.records.floor, loaded.identities.floor = recordIndex, identityIndex
 	owner := persistent.NewOwner()
 	for _, record := range records {
@@ -133,13 +136,19 @@ func (e *Edit) findGroup(change *wirev1.IdentityChange) *identityGroup {
 
 // Finish adds the changes of identities.
 func (e *Edit) Finish() {
+	var lost idRanges
 	for _, group := range e.groups {
-		e.log.identityIndex = e.index
+		if e.log.identityIndex = e.index; group.change.IsLoss {
+			lost = append(lost, group.members...)
+		}
 		for members := range slices.Chunk(group.members, maxChangeRanges) {
 			change := group.change.CloneVT()
 			change.Index, change.Ranges = e.index, members.encode()
 			e.addEntry(&e.log.identities, &historyEntry{isLoss: change.IsLoss, identity: change})
 		}
+	}
+	if len(lost) > 0 {
+		e.addRecentLosses(lost)
 	}
 }
 

@@ -72,6 +72,9 @@ func (l *Log) listLosses(afterIndex uint64) (lost losses) {
 			lost.index, lost.records[kind] = entry.index, lost.records[kind].appendID(entry.key.id())
 		}
 	}
+	for _, change := range l.listLoadedLosses(afterIndex) {
+		lost.index, lost.identities = max(lost.index, change.Index), append(lost.identities, decodeRanges(change.Ranges)...)
+	}
 	for _, entry := range l.identities.listEntries(position{afterIndex: afterIndex}) {
 		if entry.isLoss {
 			lost.index = max(lost.index, entry.index)

@@ -127,6 +127,23 @@ func TestOverflowOfChangesDeniesTooMuch(t *testing.T) {
 	}
 }
 
+func TestRestartedControllerNamesLossesBeforeItsSnapshot(t *testing.T) {
+	f := newWarehouse(t)
+	f.commit(store.BuildActivation())
+	f.put(newIdentity("other", "old"))
+	f.synchronize()
+	deleted, kept := f.allowDial("scanner", "wms"), f.allowDial("other", "wms")
+	f.commit(newDeletion(apiv1.Kind_KIND_IDENTITY, "scanner"))
+	for range 2 {
+		f.controller = f.reload(f.Current().Index())
+	}
+	f.synchronize()
+	f.expectVerdict(deleted, feed.Suspected)
+	f.expectVerdict(kept, feed.Unknown)
+	f.replica = must(feed.RestoreReplica(1, copyMessage(f.replica.Capture()())))
+	f.expectVerdict(deleted, feed.Suspected)
+}
+
 func TestSnapshotFollowsEditsBetweenItsPages(t *testing.T) {
 	f := newWarehouse(t)
 	f.put(buildList(20_000, func(index int) *apiv1.Object { return newService(formatName(index), formatName(index)) })...)

@@ -163,6 +163,7 @@ func (r *pageReader) readIdentityChanges() bool {
 	changes := &r.Log.identities
 	if afterIndex := r.identities.afterIndex; afterIndex < changes.floor {
 		r.identities, r.page.IdentityHorizon = position{afterIndex: changes.floor}, changes.floor
+		r.page.IdentityChanges = r.Log.listLoadedLosses(afterIndex)
 		if afterIndex < changes.overflowIndex {
 			r.page.IdentityChanges = append(r.page.IdentityChanges, newOverflowChange(changes.overflowIndex))
 		}

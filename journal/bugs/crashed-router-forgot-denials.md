@@ -12,3 +12,5 @@ An ingress also forgot a refusal that it had only from an egress, and then opene
 **Cost.** One more small write after each loss, at most ten a second. After such a crash the router may refuse a superset of what the edit removed, until an informed controller answers.
 
 **Left.** A crash within the write itself, or within 1 s of a refusal. Enforcement does not wait for the disk.
+A write ahead would not close that window. A crash before the write ends leaves the same disk in either order, and a router that waits for its disk allows the access meanwhile, or for good if the disk has stalled.
+`TestKnownIssueCrashBeforeLossIsSavedForgetsIt` shows it.

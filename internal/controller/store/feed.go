@@ -93,7 +93,7 @@ func (e *edit) recordFeed() {
 }
 
 // loadFeed returns the feed of a state that has no history.
-func (s *Snapshot) loadFeed() feed.Log {
+func (s *Snapshot) loadFeed(lost []*apiv1.IdentityLosses) feed.Log {
 	var records []*wirev1.FeedRecord
 	recordIndex := s.findClusterVersion()
 	if recordIndex != 0 {
@@ -105,5 +105,5 @@ func (s *Snapshot) loadFeed() feed.Log {
 			records = append(records, s.newFeedRecord(kind, id))
 		}
 	}
-	return feed.LoadLog(records, recordIndex, s.versions[apiv1.Kind_KIND_IDENTITY])
+	return feed.LoadLog(records, recordIndex, s.versions[apiv1.Kind_KIND_IDENTITY], lost)
 }

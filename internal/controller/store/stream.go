@@ -44,7 +44,9 @@ func (s *Snapshot) WriteTo(writer io.Writer) (byteCount int64, err error) {
 	for _, kind := range dependencyOrder {
 		header.ObjectCount += uint64(s.Count(kind))
 	}
-	header.IdentityDeletions = slices.Collect(s.deletions.rows.All())
+	if header.IdentityDeletions = slices.Collect(s.deletions.rows.All()); s.activeRevision >= Revision4 {
+		header.IdentityLosses = s.history.feed.RecentLosses()
+	}
 	buffer := appendFrame(append([]byte(streamMagic), byte(max(s.activeRevision, 1))), header)
 	flush := func() {
 		var written int
@@ -166,7 +168,7 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	}
 	snapshot.history.completeAfter = snapshot.accessVersion
 	snapshot.history.loadedIndex = snapshot.accessVersion
-	snapshot.history.feed = snapshot.loadFeed()
+	snapshot.history.feed = snapshot.loadFeed(header.IdentityLosses)
 	snapshot.viewVersion = snapshot.index
 	snapshot.catalog = snapshot.catalog.Update(snapshot.services.rows, snapshot.rules)
 	return snapshot, nil

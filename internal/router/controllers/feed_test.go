@@ -19,7 +19,7 @@ import (
 
 // newSourceAt returns a feed that has only the service with ID 2.
 func newSourceAt(index uint64) feed.Source {
-	return feed.Source{Log: new(feed.LoadLog([]*wirev1.FeedRecord{{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 2}}, index, 0)), Index: index}
+	return feed.Source{Log: new(feed.LoadLog([]*wirev1.FeedRecord{{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 2}}, index, 0, nil)), Index: index}
 }
 
 func TestFeedSurvivesRestart(t *testing.T) {
@@ -54,7 +54,9 @@ func TestFeedSurvivesRestart(t *testing.T) {
 }
 
 // The replica's own file waits for feedSaveByteRate, which for a large one takes minutes.
-func TestLossSurvivesCrashBeforeFeedIsSaved(t *testing.T) {
+// announceUnsavedLoss returns a world whose router has saved index 10 and applied the deletion of service 2 at index 11.
+// restart loads what is on its disk.
+func announceUnsavedLoss(t *testing.T) (w *world, restart func() *Pool) {
 	w, directory, source := newWorld(t), t.TempDir(), newSourceAt(10)
 	w.pool.path, w.pool.feedFile.path = filepath.Join(directory, stateFileName), filepath.Join(directory, feedFileName)
 	w.controllers[0].status.Feed = source.NewNotice(0, 1000)
@@ -65,16 +67,29 @@ func TestLossSurvivesCrashBeforeFeedIsSaved(t *testing.T) {
 	source.Index = 11
 	w.controllers[0].status.Index, w.controllers[0].status.Feed = 11, source.NewNotice(10, 1000)
 	w.runFor(time.Second)
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	w.pool.feedFile.saveLosses(ended, new(sync.Mutex), w.pool.Logger)
-	restart := func() *Pool {
+	return w, func() *Pool {
 		state, err := LoadStateStore(directory, &pki.Credentials{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		return NewPool(w.now, &w.Environment, state, w)
 	}
+}
+
+func TestKnownIssueCrashBeforeLossIsSavedForgetsIt(t *testing.T) {
+	w, restart := announceUnsavedLoss(t)
+	_, wasDenied := w.pool.FindDenial(Access{Service: 2}, 10)
+	if _, isDenied := restart().FindDenial(Access{Service: 2}, 10); !wasDenied || isDenied {
+		t.Fatalf("was_denied=%t is_denied=%t: the known issue no longer shows", wasDenied, isDenied)
+	}
+	t.Skip("expected failure: the router enforces a loss before its disk has it")
+}
+
+func TestLossSurvivesCrashBeforeFeedIsSaved(t *testing.T) {
+	w, restart := announceUnsavedLoss(t)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	w.pool.feedFile.saveLosses(ended, new(sync.Mutex), w.pool.Logger)
 	restarted := restart()
 	if denial, isDenied := restarted.FindDenial(Access{Service: 2}, 10); restarted.Feed.Index() != 10 || !isDenied || !denial.IsSuspected {
 		t.Errorf("index=%d denial=%+v, expected the replica of index=10 to suspect the deleted service", restarted.Feed.Index(), denial)

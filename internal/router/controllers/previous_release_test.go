@@ -89,7 +89,7 @@ func TestDirectLinkNeedsListedKeyThatNoControllerHasRevoked(t *testing.T) {
 	}
 	expectLinks("no feed", [3]bool{})
 	record := &wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_ROUTER, Id: 2, KeyPrefix: feed.TruncateRouterKey(listed)}
-	source := feed.Source{Log: new(feed.LoadLog([]*wirev1.FeedRecord{record}, 10, 0)), Index: 10}
+	source := feed.Source{Log: new(feed.LoadLog([]*wirev1.FeedRecord{record}, 10, 0, nil)), Index: 10}
 	w.controllers[0].status.Feed = source.NewNotice(0, 1000)
 	expectLinks("a current feed", [3]bool{true, false, false})
 	ahead := w.controllers[1].status

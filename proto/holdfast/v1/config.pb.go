@@ -3761,8 +3761,10 @@ type SnapshotHeader struct {
 	AuthorityHistory *AuthorityHistory `protobuf:"bytes,6,opt,name=authority_history,json=authorityHistory,proto3" json:"authority_history,omitempty"`
 	// Oldest first. No outcome depends on them.
 	IdentityDeletions []*IdentityDeletion `protobuf:"bytes,7,rep,name=identity_deletions,json=identityDeletions,proto3" json:"identity_deletions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Oldest first. No outcome depends on them.
+	IdentityLosses []*IdentityLosses `protobuf:"bytes,8,rep,name=identity_losses,json=identityLosses,proto3" json:"identity_losses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -3844,6 +3846,77 @@ func (x *SnapshotHeader) GetIdentityDeletions() []*IdentityDeletion {
 	return nil
 }
 
+func (x *SnapshotHeader) GetIdentityLosses() []*IdentityLosses {
+	if x != nil {
+		return x.IdentityLosses
+	}
+	return nil
+}
+
+// IdentityLosses names a superset of the identities that have lost access in one period, for the routers that have missed those edits.
+type IdentityLosses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster time of the edits, divided by the time for which the policy feed keeps a change.
+	Period int64 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	// The index of the last of them.
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Pairs of a distance from the end of the previous range of IDs, and a length.
+	Ranges        []uint32 `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentityLosses) Reset() {
+	*x = IdentityLosses{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentityLosses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentityLosses) ProtoMessage() {}
+
+func (x *IdentityLosses) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentityLosses.ProtoReflect.Descriptor instead.
+func (*IdentityLosses) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *IdentityLosses) GetPeriod() int64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *IdentityLosses) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *IdentityLosses) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 // IdentityDeletion keeps a pending block of a name from applying to a later identity of that name.
 type IdentityDeletion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3857,7 +3930,7 @@ type IdentityDeletion struct {
 
 func (x *IdentityDeletion) Reset() {
 	*x = IdentityDeletion{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[35]
+	mi := &file_holdfast_v1_config_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +3942,7 @@ func (x *IdentityDeletion) String() string {
 func (*IdentityDeletion) ProtoMessage() {}
 
 func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[35]
+	mi := &file_holdfast_v1_config_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +3955,7 @@ func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityDeletion.ProtoReflect.Descriptor instead.
 func (*IdentityDeletion) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *IdentityDeletion) GetId() uint32 {
@@ -3922,7 +3995,7 @@ type AuthorityHistory struct {
 
 func (x *AuthorityHistory) Reset() {
 	*x = AuthorityHistory{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[36]
+	mi := &file_holdfast_v1_config_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4007,7 @@ func (x *AuthorityHistory) String() string {
 func (*AuthorityHistory) ProtoMessage() {}
 
 func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[36]
+	mi := &file_holdfast_v1_config_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4020,7 @@ func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityHistory.ProtoReflect.Descriptor instead.
 func (*AuthorityHistory) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{36}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuthorityHistory) GetRetainedBlocks() []*RetainedBlock {
@@ -3992,7 +4065,7 @@ type TimeStep struct {
 
 func (x *TimeStep) Reset() {
 	*x = TimeStep{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[37]
+	mi := &file_holdfast_v1_config_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4077,7 @@ func (x *TimeStep) String() string {
 func (*TimeStep) ProtoMessage() {}
 
 func (x *TimeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[37]
+	mi := &file_holdfast_v1_config_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4090,7 @@ func (x *TimeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeStep.ProtoReflect.Descriptor instead.
 func (*TimeStep) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{37}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TimeStep) GetId() uint64 {
@@ -4054,7 +4127,7 @@ type RetainedBlock struct {
 
 func (x *RetainedBlock) Reset() {
 	*x = RetainedBlock{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[38]
+	mi := &file_holdfast_v1_config_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4139,7 @@ func (x *RetainedBlock) String() string {
 func (*RetainedBlock) ProtoMessage() {}
 
 func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[38]
+	mi := &file_holdfast_v1_config_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4152,7 @@ func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedBlock.ProtoReflect.Descriptor instead.
 func (*RetainedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{38}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RetainedBlock) GetIssuer() string {
@@ -4458,7 +4531,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\vWriteOrigin\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xc1\x02\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x87\x03\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x19\n" +
@@ -4466,7 +4539,12 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x03(\x04R\bversions\x12%\n" +
 	"\x0eaccess_version\x18\x05 \x01(\x04R\raccessVersion\x12J\n" +
 	"\x11authority_history\x18\x06 \x01(\v2\x1d.holdfast.v1.AuthorityHistoryR\x10authorityHistory\x12L\n" +
-	"\x12identity_deletions\x18\a \x03(\v2\x1d.holdfast.v1.IdentityDeletionR\x11identityDeletions\"O\n" +
+	"\x12identity_deletions\x18\a \x03(\v2\x1d.holdfast.v1.IdentityDeletionR\x11identityDeletions\x12D\n" +
+	"\x0fidentity_losses\x18\b \x03(\v2\x1b.holdfast.v1.IdentityLossesR\x0eidentityLosses\"V\n" +
+	"\x0eIdentityLosses\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\x03R\x06period\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06ranges\x18\x03 \x03(\rR\x06ranges\"O\n" +
 	"\x10IdentityDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -4532,7 +4610,7 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
 	(Role)(0),                 // 1: holdfast.v1.Role
@@ -4574,10 +4652,11 @@ var file_holdfast_v1_config_proto_goTypes = []any{
 	(*Change)(nil),            // 37: holdfast.v1.Change
 	(*WriteOrigin)(nil),       // 38: holdfast.v1.WriteOrigin
 	(*SnapshotHeader)(nil),    // 39: holdfast.v1.SnapshotHeader
-	(*IdentityDeletion)(nil),  // 40: holdfast.v1.IdentityDeletion
-	(*AuthorityHistory)(nil),  // 41: holdfast.v1.AuthorityHistory
-	(*TimeStep)(nil),          // 42: holdfast.v1.TimeStep
-	(*RetainedBlock)(nil),     // 43: holdfast.v1.RetainedBlock
+	(*IdentityLosses)(nil),    // 40: holdfast.v1.IdentityLosses
+	(*IdentityDeletion)(nil),  // 41: holdfast.v1.IdentityDeletion
+	(*AuthorityHistory)(nil),  // 42: holdfast.v1.AuthorityHistory
+	(*TimeStep)(nil),          // 43: holdfast.v1.TimeStep
+	(*RetainedBlock)(nil),     // 44: holdfast.v1.RetainedBlock
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
 	6,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
@@ -4623,7 +4702,7 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	27, // 40: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
 	29, // 41: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
 	26, // 42: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
-	42, // 43: holdfast.v1.Transaction.time_step:type_name -> holdfast.v1.TimeStep
+	43, // 43: holdfast.v1.Transaction.time_step:type_name -> holdfast.v1.TimeStep
 	8,  // 44: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
 	38, // 45: holdfast.v1.Transaction.origin:type_name -> holdfast.v1.WriteOrigin
 	8,  // 46: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
@@ -4645,15 +4724,16 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	0,  // 62: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
 	5,  // 63: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
 	5,  // 64: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	41, // 65: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
-	40, // 66: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
-	43, // 67: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
-	42, // 68: holdfast.v1.AuthorityHistory.time_steps:type_name -> holdfast.v1.TimeStep
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	42, // 65: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	41, // 66: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
+	40, // 67: holdfast.v1.SnapshotHeader.identity_losses:type_name -> holdfast.v1.IdentityLosses
+	44, // 68: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	43, // 69: holdfast.v1.AuthorityHistory.time_steps:type_name -> holdfast.v1.TimeStep
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -4694,7 +4774,7 @@ func file_holdfast_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
