@@ -31,6 +31,12 @@ and that controller would have taken it for lifted. The store now keeps an ident
 Eight bytes for each block, at most 1,024 for an identity. An unblock takes one more round of calls, and 0.9 s if a controller is silent.
 A block that no reachable controller has heard of survives an unblock, and needs a second one. A `Block` request with no ID, `prepare` or `decided_ms` is refused.
 
+## The bound of 1,024
+
+A copy of a block applies again after 1,024 later blocks of its identity, which `TestKnownIssueCopyOfForgottenBlockAppliesAgain` shows. No bounded state avoids both errors. IDs are random, and a controller may hold one for as long as it is cut off,
+so two histories with different sets of IDs must share a state, and a copy from one of them is a new block in the other. A Bloom filter, or a floor on the times of forgotten blocks, would drop a confirmed block instead, which gives access silently.
+An unbounded list would let a helpdesk grow one identity, which every write of it copies, past the size of a frame.
+
 ## A block of a name, and a deletion
 
 Clocks order the block of a name with a deletion of that name. The first version compared them exactly, and so could drop a confirmed block. It rejected a margin because that "only moves the error".

@@ -39,3 +39,17 @@ func TestIdentityListsOnlyItsLatestBlockIDs(t *testing.T) {
 		t.Errorf("first=%t second=%t, expected that only the first ID is forgotten", hasFirst, hasSecond)
 	}
 }
+
+func TestKnownIssueCopyOfForgottenBlockAppliesAgain(t *testing.T) {
+	f := newStaffedWarehouse(t)
+	f.apply(BuildActivation())
+	for blockID := range uint64(maxBlockIDCount + 1) {
+		f.apply(newEmergencyBlock("desk", blockID+1))
+	}
+	f.apply(newBlock(100, &apiv1.SetFlag{Name: "desk"}))
+	f.expectBlocked(false, "desk")
+	if f.apply(newEmergencyBlock("desk", 1)); !f.findIdentity("desk").Blocked {
+		t.Fatal("the known issue no longer shows")
+	}
+	t.Skip("expected failure: a copy of a lifted block applies again after 1,024 later blocks of its identity")
+}
