@@ -21,6 +21,8 @@
 **Cost.** An audited circuit with attributes has up to 20 more bytes. A host sends one audit of all circuits to a router after each bind on a new connection. For about 20 minutes after an identity's loss, and after a restore, each of its opens is preceded by a record from both routers.
 A connect without a loss has no new message or timer.
 
-**Left.** If the message before an open is lost and the open is not, the server sees the attribute until the ingress's repetition or the next audit resets the stream. A host of v0.5.0 or earlier ignores records.
+An open [waits for the message](bugs/dropped-message-showed-removed-attribute.md) that precedes it.
+
+**Left.** A host of v0.5.0 or earlier ignores records.
 
 **Tests.** `TestServersKeepNothingThatWasWithdrawn` checks what each server was told, under edits, suspended streams, lost messages and survivors that are behind. Five of its 40 seeds failed before, and 400 seeds pass.

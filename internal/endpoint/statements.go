@@ -54,6 +54,11 @@ func (l *Listener) checkRanges() error {
 	return nil
 }
 
+// ApplyServiceStatement takes an encoded, signed statement that a router has added to a bind. It ignores an empty or invalid one.
+func (l *Listener) ApplyServiceStatement(now clock.Instant, encoded []byte) {
+	l.applyStatements(now, protocol.Path{}, &wirev1.CircuitMessage{ServiceStatement: encoded})
+}
+
 // applyStatements takes the statements of message, and reports false if one must be sent again.
 func (l *Listener) applyStatements(now clock.Instant, path protocol.Path, message *wirev1.CircuitMessage) bool {
 	if message.StatementFragment != nil {

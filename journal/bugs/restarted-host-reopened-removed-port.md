@@ -10,5 +10,4 @@
 
 **Test.** `TestRestartedHostKeepsPortClosed`.
 
-**Left.** The feed has no ports. A host that was off during the edit, or has no checkpoint, obeys that controller for up to 20 minutes, unless an ingress holds a newer statement.
-Ports in the feed would change its digest, which routers take for a diverged history while controllers of two releases run.
+A host that was off during the edit, or has no checkpoint, gets the ports [from its routers](host-that-missed-edit-opened-removed-port.md).

@@ -181,6 +181,7 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 		l.endpoint.SetServiceID(l.serviceID)
 		l.setAddressable(statement.HostName != "")
 	}
+	l.endpoint.ApplyServiceStatement(now, reply.ServiceStatement)
 	return nil
 }
 

@@ -21,6 +21,8 @@ type Statement struct {
 	// service and signer are the inputs that a later snapshot may change.
 	service *apiv1.Service
 	signer  token.KeyID
+	// epochStartIndex keeps a statement from the next cluster epoch, in which it would not override one from an index that was lost.
+	epochStartIndex uint64
 }
 
 type attributeStatement struct {
@@ -41,10 +43,12 @@ func (a *Authority) renewStatement(state *State, last *Statement, service *apiv1
 	}
 	deadlineMs := state.ServeDeadlineMs()
 	maxGainMs := max(0, deadlineMs-state.Status.ClusterTime.UnixMilli()) / statementReuseDivisor
-	if last != nil && last.service == service && last.signer == signer.key.ID && last.ExpiryMs <= deadlineMs && deadlineMs-last.ExpiryMs <= maxGainMs {
+	epochStartIndex := state.Snapshot.EpochStartIndex()
+	hasSameInputs := last != nil && last.service == service && last.signer == signer.key.ID && last.epochStartIndex == epochStartIndex
+	if hasSameInputs && last.ExpiryMs <= deadlineMs && deadlineMs-last.ExpiryMs <= maxGainMs {
 		return last, nil
 	}
-	return &Statement{Encoded: sign(signer.key, deadlineMs), ExpiryMs: deadlineMs, service: service, signer: signer.key.ID}, nil
+	return &Statement{Encoded: sign(signer.key, deadlineMs), ExpiryMs: deadlineMs, service: service, signer: signer.key.ID, epochStartIndex: epochStartIndex}, nil
 }
 
 // SignService returns the statement of the addresses and ports of service.

@@ -1,6 +1,7 @@
 package routerapi
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
@@ -85,10 +86,33 @@ func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
 	}
 	if c.lacksFeed() {
 		c.addDenials(snapshot, changes)
+	} else {
+		c.addServiceStatements(state, changes)
 	}
 	c.changesIndex = max(c.changesIndex, snapshot.Index())
 	if len(changes.Presence) == 0 && changes.SizeVT() == 0 {
 		return nil
 	}
 	return changes
+}
+
+// addServiceStatements gives every router the new addresses and ports of a service. A host may first bind, or a client first dial,
+// when only a controller that has missed the edit is left.
+func (c *Connection) addServiceStatements(state *decision.State, changes *wirev1.Changes) {
+	if added := state.Snapshot.ListReaddressedServices(c.changesIndex, protocol.KeySetLifetime); len(added) > 0 {
+		c.unsentServices = slices.Compact(slices.Sorted(slices.Values(append(c.unsentServices, added...))))
+	}
+	for size := 0; len(c.unsentServices) > 0 && size < computeNoticeSize(state.Snapshot); c.unsentServices = c.unsentServices[1:] {
+		service := state.Snapshot.Service(c.unsentServices[0])
+		if service == nil {
+			continue
+		}
+		statement, err := c.gateway.SignService(state, service)
+		if err != nil {
+			return
+		}
+		if len(statement.Encoded) <= feedPageSize {
+			changes.ServiceStatements, size = append(changes.ServiceStatements, statement.Encoded), size+len(statement.Encoded)
+		}
+	}
 }

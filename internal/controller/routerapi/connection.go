@@ -80,6 +80,8 @@ type Connection struct {
 	// changesIndex is the log index up to which the router has been told of revocations.
 	changesIndex uint64
 	cursor       changeCursor
+	// unsentServices holds those up to changesIndex whose statements later statuses must carry.
+	unsentServices []ids.Service
 	// unsentRemovals holds those up to changesIndex that later statuses must carry.
 	unsentRemovals [][]store.Removal
 	// permissionsIndex is the log index up to which the router has had, or unsentRemovals holds, the lostPermissions.

@@ -53,8 +53,12 @@ type feedNotices struct {
 }
 
 func (g *Gateway) newFeedNotices(snapshot *store.Snapshot) feedNotices {
-	share := maxRoundFeedSize / max(1, snapshot.Count(apiv1.Kind_KIND_ROUTER))
-	return feedNotices{g.readFeed(snapshot), min(max(minNoticeSize, share), feedPageSize), map[uint64]*wirev1.FeedNotice{}}
+	return feedNotices{g.readFeed(snapshot), computeNoticeSize(snapshot), map[uint64]*wirev1.FeedNotice{}}
+}
+
+// computeNoticeSize returns one router's share of maxRoundFeedSize.
+func computeNoticeSize(snapshot *store.Snapshot) int {
+	return min(max(minNoticeSize, maxRoundFeedSize/max(1, snapshot.Count(apiv1.Kind_KIND_ROUTER))), feedPageSize)
 }
 
 // takeNotice returns what the router has not been told, or nil.

@@ -2,6 +2,8 @@ package store
 
 import (
 	"iter"
+	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/feed"
@@ -69,6 +71,9 @@ type historyEntry struct {
 	index       uint64
 	revocations Revocations
 	removals    []Removal
+	// timeMs is the transaction's cluster time, and readdressed lists the services whose addresses or ports it has changed.
+	timeMs      int64
+	readdressed []ids.Service
 }
 
 func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
@@ -124,11 +129,24 @@ func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 	return revocations
 }
 
+// ListReaddressedServices returns those whose addresses or ports have changed after index, and within
+// maxAge of the last revocation, as far as s remembers. It may repeat one.
+func (s *Snapshot) ListReaddressedServices(index uint64, maxAge time.Duration) (services []ids.Service) {
+	var lastTimeMs int64
+	for entry := range s.history.listSince(index) {
+		if lastTimeMs = max(lastTimeMs, entry.timeMs); lastTimeMs-entry.timeMs > maxAge.Milliseconds() {
+			break
+		}
+		services = append(services, entry.readdressed...)
+	}
+	return services
+}
+
 // recordRevocations adds the finished transaction to the history. It skips the structure that the
 // states before and after it share.
 func (e *edit) recordRevocations() {
 	e.recordFeed()
-	entry := &historyEntry{index: e.index}
+	entry := &historyEntry{index: e.index, timeMs: e.transaction.TimeMs}
 	revocations := &entry.revocations
 	old, current := e.base, e.Snapshot
 	revocations.All = areSessionsOutdated(old, current)
@@ -143,8 +161,10 @@ func (e *edit) recordRevocations() {
 		revocations.Routers = append(revocations.Routers, ids.Router(before.Id))
 	}
 	for before := range old.services.rows.NotSharedWith(&current.services.rows) {
-		if current.services.rows.Get(before.Id) == nil {
+		if after := current.services.rows.Get(before.Id); after == nil {
 			entry.removals = append(entry.removals, Removal{Service: ids.Service(before.Id)})
+		} else if !slices.Equal(before.Addresses, after.Addresses) || !slices.Equal(before.Ports, after.Ports) {
+			entry.readdressed = append(entry.readdressed, ids.Service(before.Id))
 		}
 	}
 	for before := range old.policies.rows.NotSharedWith(&current.policies.rows) {

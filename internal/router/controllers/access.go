@@ -116,6 +116,9 @@ func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.Contr
 	index := max(allowedIndex, getAnswerIndex(reply))
 	switch denial, isDenied := p.FindDenial(access, index); {
 	case !isDenied:
+		if granted := reply.GetBind(); granted != nil {
+			granted.ServiceStatement = p.FindServiceStatement(access.Service, granted.Index).Encoded
+		}
 		return reply
 	case denial.IsSuspected && bind != nil:
 		// A denial would withdraw the listener that this bind renews, and reset its streams.

@@ -107,6 +107,8 @@ type Pool struct {
 	endedBlocks *fairtable.Table[ids.Identity, endedBlock, blockOutcome]
 	// committedBlocks holds the last of those blocks that have no proof, oldest first.
 	committedBlocks []*block
+	// serviceStatements has at most one of each service, oldest first.
+	serviceStatements []ServiceStatement
 	// removalIndex is the index at which a controller refused this router's key, or 0.
 	removalIndex uint64
 	// conflictAt holds when each controller last refused this process as a duplicate. isDuplicate is Hello.is_duplicate.
@@ -132,6 +134,8 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, blockOutcome](maxEndedBlockCount)
 	p.currentAt = now
 	p.loadCache(now)
+	p.storeServiceStatements(p.state.ServiceStatements)
+	p.RunAtHeartbeat(p.removeExpiredStatements)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p
 }

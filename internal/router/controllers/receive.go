@@ -138,6 +138,7 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 	if changes == nil {
 		return
 	}
+	p.storeServiceStatements(changes.ServiceStatements)
 	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex {
 		changes.Everything = false
 		changes.Lost = nil

@@ -147,7 +147,11 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	s.mergeListeners(now, answer)
 	// The controller may have answered before it noticed what another has announced.
 	s.setOutdated(now, s.isOutdated && s.lacksNews(now.Add(-lossNoticeTimeout)))
-	s.storeStatement(now, answer.index, answer.ServiceStatement)
+	if newer := c.pool.FindServiceStatement(s.id, answer.index); newer.Encoded != nil {
+		s.storeStatement(now, newer.Index, newer.Encoded)
+	} else {
+		s.storeStatement(now, answer.index, answer.ServiceStatement)
+	}
 }
 
 // discard ends the circuits and forgets the listeners, the statement and the name of a service that does not exist at index.

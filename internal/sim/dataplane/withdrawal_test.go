@@ -368,9 +368,67 @@ func TestRestartedHostKeepsPortClosed(t *testing.T) {
 	s.host.crash(stateExited)
 	s.host.restart()
 	s.expectRequest(recoveryBound)
-	if _, ports := s.host.listener.Destinations(); !slices.Equal(ports, []string{"tcp/22"}) {
-		t.Errorf("ports = %q, expected only tcp/22", ports)
+	s.expectPorts("tcp/22")
+}
+
+func (s *script) expectPorts(expected ...string) {
+	s.t.Helper()
+	if _, ports := s.host.listener.Destinations(); !slices.Equal(ports, expected) {
+		s.t.Errorf("ports = %q, expected %q", ports, expected)
 	}
+}
+
+// Neither device runs during the edit, and no router holds a ticket.
+func TestHostThatMissedEditKeepsPortClosed(t *testing.T) {
+	for name, test := range map[string]struct {
+		informedIDs     []int
+		restartsRouters bool
+	}{"the ingresses know": {[]int{1, 2}, false}, "the egresses know": {[]int{3, 4}, false}, "the routers restart": {[]int{3, 4}, true}} {
+		t.Run(name, func(t *testing.T) {
+			s, o := newPresentingScript(t)
+			o.setPorts(0, "tcp/22", "tcp/80")
+			s.runFor(2 * time.Second)
+			s.client.crash(stateExited)
+			s.host.crash(stateExited)
+			s.runFor(2 * protocol.KeySetLifetime)
+			s.strandSurvivorBeside(test.informedIDs, o.removePort)
+			for _, id := range test.informedIDs {
+				if test.restartsRouters {
+					s.findRouter(id).crash(stateExited)
+					s.findRouter(id).restart()
+				}
+			}
+			s.host.restart()
+			s.client.restart()
+			s.runFor(recoveryBound)
+			s.expectRequest(recoveryBound)
+			s.expectPorts("tcp/22")
+		})
+	}
+}
+
+// Only the ingress can tell the host.
+func TestRecoveryClosesPortThatItUndoes(t *testing.T) {
+	s, o := newPresentingScript(t)
+	o.setPorts(0, "tcp/22")
+	s.runFor(2 * time.Second)
+	// The survivors sign the ports that the recovery keeps.
+	heal := s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[:1], false)
+	s.runFor(2 * time.Second)
+	o.setPorts(protocol.MaxResumeTimeout, "tcp/22")
+	s.runFor(2 * time.Second)
+	s.openStream(idlePattern)
+	heal()
+	s.runFor(5 * time.Second)
+	s.lagFollowers(true)
+	o.setPorts(0, "tcp/22", "tcp/80")
+	s.runFor(2 * time.Second)
+	s.expectPorts("tcp/22", "tcp/80")
+	o.ports = []string{"tcp/22"}
+	s.cut(s.listRouters(3, 4), s.listProcesses(isController), false)
+	s.recoverWithout(s.controllers[0])
+	s.runFor(revocationBound)
+	s.expectPorts("tcp/22")
 }
 
 // The stream uses only router 2, and only router 3 reaches controllers.

@@ -1858,9 +1858,11 @@ type Changes struct {
 	// The indexes whose writes a forced recovery may have undone. An answer at any other is not affected by it.
 	Lost *IndexRange `protobuf:"bytes,11,opt,name=lost,proto3" json:"lost,omitempty"`
 	// For a router of v0.4.1: what has no access at revocation_index. The rest of a long list follows in later statuses.
-	Denials       []*Denial `protobuf:"bytes,60,rep,name=denials,proto3" json:"denials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Denials []*Denial `protobuf:"bytes,60,rep,name=denials,proto3" json:"denials,omitempty"`
+	// Encoded Signed ServiceStatements of the services whose addresses or ports have changed. The rest of a long list follows in later statuses.
+	ServiceStatements [][]byte `protobuf:"bytes,103,rep,name=service_statements,json=serviceStatements,proto3" json:"service_statements,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
@@ -1980,6 +1982,13 @@ func (x *Changes) GetLost() *IndexRange {
 func (x *Changes) GetDenials() []*Denial {
 	if x != nil {
 		return x.Denials
+	}
+	return nil
+}
+
+func (x *Changes) GetServiceStatements() [][]byte {
+	if x != nil {
+		return x.ServiceStatements
 	}
 	return nil
 }
@@ -5643,8 +5652,10 @@ type BindReply struct {
 	// As in Confirmation.
 	RequiresSession bool  `protobuf:"varint,6,opt,name=requires_session,json=requiresSession,proto3" json:"requires_session,omitempty"`
 	SessionExpiryMs int64 `protobuf:"varint,7,opt,name=session_expiry_ms,json=sessionExpiryMs,proto3" json:"session_expiry_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the router: an encoded Signed ServiceStatement from after index, which overrides addresses and ports.
+	ServiceStatement []byte `protobuf:"bytes,8,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BindReply) Reset() {
@@ -5724,6 +5735,13 @@ func (x *BindReply) GetSessionExpiryMs() int64 {
 		return x.SessionExpiryMs
 	}
 	return 0
+}
+
+func (x *BindReply) GetServiceStatement() []byte {
+	if x != nil {
+		return x.ServiceStatement
+	}
+	return nil
 }
 
 // Access is the decision that keeps a circuit authorized: the identity may dial
@@ -6702,7 +6720,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10ReadIndexRequest\"I\n" +
 	"\x0eReadIndexReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
-	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xe3\x04\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\x92\x05\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
 	"\n" +
@@ -6722,7 +6740,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	" \x01(\bR\vhasNewLinks\x12H\n" +
 	"\rlost_egresses\x18f \x03(\v2#.holdfast.wire.v1.RouterIncarnationR\flostEgresses\x120\n" +
 	"\x04lost\x18\v \x01(\v2\x1c.holdfast.wire.v1.IndexRangeR\x04lost\x122\n" +
-	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\xeb\x01\n" +
+	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\x12-\n" +
+	"\x12service_statements\x18g \x03(\fR\x11serviceStatements\"\xeb\x01\n" +
 	"\x06Denial\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -7042,7 +7061,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vhost_region\x18[ \x01(\tR\n" +
 	"hostRegion\x12#\n" +
 	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\x12!\n" +
-	"\vpredecessor\x18\xb4\x01 \x01(\x06R\vpredecessor\"\xe9\x01\n" +
+	"\vpredecessor\x18\xb4\x01 \x01(\x06R\vpredecessor\"\x96\x02\n" +
 	"\tBindReply\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +
@@ -7051,7 +7070,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05ports\x18\x05 \x03(\tR\x05ports\x12)\n" +
 	"\x10requires_session\x18\x06 \x01(\bR\x0frequiresSession\x12*\n" +
-	"\x11session_expiry_ms\x18\a \x01(\x03R\x0fsessionExpiryMs\"\xf0\x02\n" +
+	"\x11session_expiry_ms\x18\a \x01(\x03R\x0fsessionExpiryMs\x12+\n" +
+	"\x11service_statement\x18\b \x01(\fR\x10serviceStatement\"\xf0\x02\n" +
 	"\x06Access\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12.\n" +

@@ -730,6 +730,15 @@ func (m *Changes) CloneVT() *Changes {
 		}
 		r.Denials = tmpContainer
 	}
+	if rhs := m.ServiceStatements; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ServiceStatements = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2083,6 +2092,11 @@ func (m *BindReply) CloneVT() *BindReply {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Ports = tmpContainer
+	}
+	if rhs := m.ServiceStatement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServiceStatement = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -4005,6 +4019,15 @@ func (this *Changes) EqualVT(that *Changes) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.ServiceStatements) != len(that.ServiceStatements) {
+		return false
+	}
+	for i, vx := range this.ServiceStatements {
+		vy := that.ServiceStatements[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5941,6 +5964,9 @@ func (this *BindReply) EqualVT(that *BindReply) bool {
 		return false
 	}
 	if this.SessionExpiryMs != that.SessionExpiryMs {
+		return false
+	}
+	if string(this.ServiceStatement) != string(that.ServiceStatement) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8368,6 +8394,17 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ServiceStatements) > 0 {
+		for iNdEx := len(m.ServiceStatements) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ServiceStatements[iNdEx])
+			copy(dAtA[i:], m.ServiceStatements[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceStatements[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if len(m.LostEgresses) > 0 {
 		for iNdEx := len(m.LostEgresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -12100,6 +12137,13 @@ func (m *BindReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ServiceStatement) > 0 {
+		i -= len(m.ServiceStatement)
+		copy(dAtA[i:], m.ServiceStatement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceStatement)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.SessionExpiryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionExpiryMs))
 		i--
@@ -13981,6 +14025,12 @@ func (m *Changes) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ServiceStatements) > 0 {
+		for _, b := range m.ServiceStatements {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15395,6 +15445,10 @@ func (m *BindReply) SizeVT() (n int) {
 	}
 	if m.SessionExpiryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionExpiryMs))
+	}
+	l = len(m.ServiceStatement)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20154,6 +20208,38 @@ func (m *Changes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.LostEgresses[len(m.LostEgresses)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 103:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceStatements", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceStatements = append(m.ServiceStatements, make([]byte, postIndex-iNdEx))
+			copy(m.ServiceStatements[len(m.ServiceStatements)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -29709,6 +29795,40 @@ func (m *BindReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceStatement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceStatement = append(m.ServiceStatement[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServiceStatement == nil {
+				m.ServiceStatement = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,8 +46,10 @@ type RouterState struct {
 	// Set only while no controller answers.
 	Cache          *SavedCache     `protobuf:"bytes,81,opt,name=cache,proto3" json:"cache,omitempty"`
 	EgressRefusals []*SavedRefusal `protobuf:"bytes,82,rep,name=egress_refusals,json=egressRefusals,proto3" json:"egress_refusals,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The Changes.service_statements that a controller which is behind could still contradict, oldest first.
+	ServiceStatements [][]byte `protobuf:"bytes,83,rep,name=service_statements,json=serviceStatements,proto3" json:"service_statements,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RouterState) Reset() {
@@ -174,6 +176,13 @@ func (x *RouterState) GetCache() *SavedCache {
 func (x *RouterState) GetEgressRefusals() []*SavedRefusal {
 	if x != nil {
 		return x.EgressRefusals
+	}
+	return nil
+}
+
+func (x *RouterState) GetServiceStatements() [][]byte {
+	if x != nil {
+		return x.ServiceStatements
 	}
 	return nil
 }
@@ -709,7 +718,7 @@ var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a!holdfast/wire/v1/checkpoint.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xfd\x05\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a!holdfast/wire/v1/checkpoint.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xac\x06\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -725,7 +734,8 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
 	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\x122\n" +
 	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\x12G\n" +
-	"\x0fegress_refusals\x18R \x03(\v2\x1e.holdfast.wire.v1.SavedRefusalR\x0eegressRefusals\"\xce\x01\n" +
+	"\x0fegress_refusals\x18R \x03(\v2\x1e.holdfast.wire.v1.SavedRefusalR\x0eegressRefusals\x12-\n" +
+	"\x12service_statements\x18S \x03(\fR\x11serviceStatements\"\xce\x01\n" +
 	"\fSavedRefusal\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +

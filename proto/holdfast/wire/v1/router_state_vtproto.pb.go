@@ -81,6 +81,15 @@ func (m *RouterState) CloneVT() *RouterState {
 		}
 		r.EgressRefusals = tmpContainer
 	}
+	if rhs := m.ServiceStatements; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ServiceStatements = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -405,6 +414,15 @@ func (this *RouterState) EqualVT(that *RouterState) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.ServiceStatements) != len(that.ServiceStatements) {
+		return false
+	}
+	for i, vx := range this.ServiceStatements {
+		vy := that.ServiceStatements[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -747,6 +765,17 @@ func (m *RouterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ServiceStatements) > 0 {
+		for iNdEx := len(m.ServiceStatements) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ServiceStatements[iNdEx])
+			copy(dAtA[i:], m.ServiceStatements[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceStatements[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.EgressRefusals) > 0 {
 		for iNdEx := len(m.EgressRefusals) - 1; iNdEx >= 0; iNdEx-- {
@@ -1492,6 +1521,12 @@ func (m *RouterState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ServiceStatements) > 0 {
+		for _, b := range m.ServiceStatements {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2179,6 +2214,38 @@ func (m *RouterState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.EgressRefusals[len(m.EgressRefusals)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 83:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceStatements", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceStatements = append(m.ServiceStatements, make([]byte, postIndex-iNdEx))
+			copy(m.ServiceStatements[len(m.ServiceStatements)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
