@@ -218,9 +218,7 @@ func (c *circuit) sendOnRoute(now clock.Instant, isOpen bool, flags protocol.Fla
 		if selected.awaitedAt <= selected.receivedAt {
 			selected.awaitedAt = now
 		}
-		target.sendStatement(now, flags, *header)
-		if message := c.client.newAttributeMessage(now); message != nil {
-			target.sendMessage(now, flags, *header, message)
+		if target.precedeOpen(now, flags, header, c.client.newAttributeMessage(now)) {
 			flags |= protocol.FlagFollowsAttributes
 		}
 	}

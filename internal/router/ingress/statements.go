@@ -29,6 +29,8 @@ type serviceStatement struct {
 	resumeTimeoutMs uint32
 	// requestID is that of the probes that carry it, or 0 if there is none.
 	requestID uint64
+	// followsEdit says that a controller which is behind may still give hosts other addresses or ports.
+	followsEdit bool
 }
 
 // storeStatement must follow the update of the listeners.
@@ -50,6 +52,7 @@ func (s *service) storeStatement(now clock.Instant, index uint64, encoded []byte
 	}
 	isChanged := isFirst || !bytes.Equal(destinations, held.destinations)
 	held.encoded, held.index, held.destinations = encoded, index, destinations
+	held.followsEdit = isChanged && !isFirst || s.cache.pool.FindServiceStatement(s.id, 0).Encoded != nil
 	// Every answer may bring a new signature. One that only extends the same ranges travels with the next open or audit.
 	if isChanged || len(content.Addresses)+len(content.Ports) > 0 {
 		held.requestID = s.cache.newRequestID()
@@ -77,23 +80,44 @@ func (s *service) listKnownListeners() (known []*listener) {
 	return known
 }
 
-// announceStatement is sendStatement on each route, if the listener has circuits.
+// announceStatement sends the result of buildStatement on each route, if the listener has circuits.
 func (l *listener) announceStatement(now clock.Instant) {
+	if !l.hasCircuits() {
+		return
+	}
 	for _, current := range l.routes.routes {
-		if l.hasCircuits() {
-			l.sendStatement(now, 0, protocol.Header{Path: current.path, Binding: l.binding})
+		for _, message := range l.buildStatement() {
+			l.sendMessage(now, 0, protocol.Header{Path: current.path, Binding: l.binding}, message)
 		}
 	}
 }
 
-// sendStatement sends the service's statement if the listener may lack it, on the path and in the flow of header, so that it
-// precedes an open with that header.
-func (l *listener) sendStatement(now clock.Instant, flags protocol.Flags, header protocol.Header) {
+// buildStatement returns the messages of the service's statement, or nil unless the listener may lack it.
+func (l *listener) buildStatement() []*wirev1.CircuitMessage {
 	if held := &l.service.statement; held.requestID != l.acknowledgedStatement && held.requestID != 0 {
-		for _, message := range held.buildMessages() {
-			l.sendMessage(now, flags, header, message)
+		return held.buildMessages()
+	}
+	return nil
+}
+
+// precedeOpen sends the service's statement and attributes, which may be nil. It reports whether the host must wait for them.
+// A host waits only for a message with attributes, so after an edit the statement shares one, whose record may name no loss.
+func (l *listener) precedeOpen(now clock.Instant, flags protocol.Flags, open *protocol.Header, attributes *wirev1.CircuitMessage) (isRequired bool) {
+	messages := l.buildStatement()
+	if messages != nil && l.service.statement.followsEdit {
+		attributes = cmp.Or(attributes, &wirev1.CircuitMessage{AttributeRecords: []*wirev1.AttributeRecord{{IdentityId: uint32(open.Identity)}}})
+		if last := messages[len(messages)-1]; last.SizeVT()+attributes.SizeVT() <= protocol.MaxSegmentSize {
+			last.AttributeStatement, last.AttributeRecords = attributes.AttributeStatement, attributes.AttributeRecords
+			attributes, messages = last, messages[:len(messages)-1]
 		}
 	}
+	for _, message := range messages {
+		l.sendMessage(now, flags, *open, message)
+	}
+	if attributes != nil {
+		l.sendMessage(now, flags, *open, attributes)
+	}
+	return attributes != nil
 }
 
 // buildMessages returns the statement in as many messages as it needs. The last one is a probe.

@@ -407,6 +407,21 @@ func TestHostThatMissedEditKeepsPortClosed(t *testing.T) {
 	}
 }
 
+func TestOpenWaitsForPortsThatPrecedeIt(t *testing.T) {
+	s, o := newPresentingScript(t)
+	o.setPorts(0, "tcp/22", "tcp/80")
+	s.runFor(2 * time.Second)
+	s.strandSurvivorBeside([]int{1, 2}, o.removePort)
+	deliver := s.dropMessages(func(_ *router, message *wirev1.CircuitMessage) bool { return len(message.ServiceStatement) > 0 })
+	s.client.dial("alpha", idlePattern)
+	if s.runFor(time.Second); len(o.streams) > 0 || s.counts["dropped messages"] == 0 {
+		t.Fatalf("stream_count=%d dropped_count=%d, expected no stream before the statement arrives", len(o.streams), s.counts["dropped messages"])
+	}
+	deliver()
+	s.waitUntil("the open is repeated", recoveryBound, func() bool { return len(o.streams) > 0 })
+	s.expectPorts("tcp/22")
+}
+
 // Only the ingress can tell the host.
 func TestRecoveryClosesPortThatItUndoes(t *testing.T) {
 	s, o := newPresentingScript(t)
