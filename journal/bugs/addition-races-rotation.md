@@ -16,3 +16,5 @@
 **Tests:** `TestAdditionThatFollowsAConcurrentRotationIsUndone`, `TestRotationCoversAControllerThatIsAddedBeforeItsWrite`.
 
 **Cost:** One more read for each command.
+
+**Failed attempt:** The first form of the log's rule also refused a controller's own repair of a rotation that a restore had lost. `TestCredentialSequences` found that. The repair has an `expected_index`, and so misses no addition.

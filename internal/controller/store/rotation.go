@@ -14,7 +14,8 @@ func (e *edit) checkControllerRoots() error {
 		return nil
 	}
 	required := pki.IdentifyRequiredRoot(e.Settings().GetRoots())
-	isRotation := required != pki.IdentifyRequiredRoot(e.base.Settings().GetRoots())
+	// A write with expected_index has seen every member. After a restore, each controller commits a lost rotation so, with only its own chain.
+	isRotation := e.transaction.ExpectedIndex == 0 && required != pki.IdentifyRequiredRoot(e.base.Settings().GetRoots())
 	for controller := range e.controllers.rows.All() {
 		isAdded := controller.Id > e.base.lastIDs[apiv1.Kind_KIND_CONTROLLER]
 		if (isRotation || isAdded) && pki.IdentifyIssuerRoot(controller.IssuerChain).IsSupersededBy(required) {
