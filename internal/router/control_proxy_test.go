@@ -80,6 +80,16 @@ func TestRouterReachesControllerThroughNeighbor(t *testing.T) {
 
 func TestProxyServesOnlyNeighborsAndReachesOnlyMembers(t *testing.T) {
 	f := startFixture(t, 0)
+	runHandshake := func(credentials *pki.Credentials, controllerID uint32) error {
+		secured := f.dialRouter(credentials, protocol.ControlProxy)
+		_, _ = secured.Write(binary.BigEndian.AppendUint32(nil, controllerID))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := transport.StartTLS(ctx, secured, "controller", credentials.ClientTLS(protocol.Control, pki.RoleController))
+		return err
+	}
+	// The beacon may precede the list of neighbors, without which the router refuses every caller.
+	f.WaitUntil("the router knows its neighbor", func() bool { return runHandshake(f.IssueCredentials(pki.RoleRouter, "edge"), 1) == nil })
 	for name, testCase := range map[string]struct {
 		credentials    *pki.Credentials
 		controllerID   uint32
@@ -90,11 +100,7 @@ func TestProxyServesOnlyNeighborsAndReachesOnlyMembers(t *testing.T) {
 		"no neighbor":        {f.IssueCredentials(pki.RoleRouter, "transit"), 1, false},
 		"device":             {f.IssueCredentials(pki.RoleIdentity, "other"), 1, false},
 	} {
-		secured := f.dialRouter(testCase.credentials, protocol.ControlProxy)
-		_, _ = secured.Write(binary.BigEndian.AppendUint32(nil, testCase.controllerID))
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		_, err := transport.StartTLS(ctx, secured, "controller", testCase.credentials.ClientTLS(protocol.Control, pki.RoleController))
-		if cancel(); (err == nil) != testCase.expectedAnswer {
+		if err := runHandshake(testCase.credentials, testCase.controllerID); (err == nil) != testCase.expectedAnswer {
 			t.Errorf("%s: handshake error=%v, expected success=%t", name, err, testCase.expectedAnswer)
 		}
 	}
