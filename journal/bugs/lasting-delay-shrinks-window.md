@@ -44,3 +44,6 @@ With 2% loss at the transit routers and 2,000 pushes a second, the slowest conne
 **Tests.** `TestLastingDelayIsNotAQueue`, `TestChangingDelayIsNotAQueue`, `TestUnreportedRetransmissionsAreNotAQueue`, `TestDownloadFillsLineDuringAndAfterLastingDelay`, and `TestQueueOfOtherHopsIsNotALastingDelay` for the first failed attempt.
 
 **Cost.** After a delay of 2 s ends, a download's queue takes about 15 s to return to 14 ms. On the line that stalls 89% of the time the median queue is about 100 ms, not 85. A rise of under 100 ms is still left to the drains, and can delay messages by 1.4 s once.
+
+**What remains.** The recovery depends on when the delay ends in the cycle of drains. In 8 of 64 phases, one second apart, the download missed its test's limits, in one of them with about 1 s of queue after 20 s. That queue was gone 90 s later. The cause is not traced.
+`TestKnownIssueQueueOutlastsDelayThatEndsAtDrain` shows it. A model found it when the test failed after 23:00: virtual time started at the real hour, so one hour in four selected a bad phase. It now starts at a fixed phase.

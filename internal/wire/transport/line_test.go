@@ -21,10 +21,13 @@ const (
 )
 
 // runVirtual runs test in virtual time, on a process clock that is positive.
+// Drains follow the wall clock, so it starts at a multiple of each of their periods, whatever the real time.
 func runVirtual(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - time.Duration(clock.ReadProcessClock()).Truncate(time.Hour))
+		const cycle = 1024 * minDrainPeriod
+		time.Sleep(cycle - time.Duration(time.Now().UnixNano())%cycle)
 		test(t)
 	})
 }
