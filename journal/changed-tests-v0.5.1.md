@@ -55,41 +55,49 @@ It ran only two experiments, named below. "Checked by a tester" marks the verdic
 
 ## The later fixes
 
-The reasons are those of each change's author. A verdict is that of a tester (a model) that did not write the change.
+The reasons are those of each change's author. A verdict is that of a tester (a model) that did not write the change. The weaker tests have their verdicts in bold.
 
 ### Changes of an expectation or a workload
 
 | Test | Change | Reason | Verdict |
 |---|---|---|---|
-| `TestDistantReadThatWaitsForDiskIsRefusedInTime`, formerly `TestKnownIssueDistantReadThatWaitsForDiskIsRefusedLate` | A proved read is timed from the loss of quorum. The product is unchanged. | It counted 1 s from a client's start that preceded the loss. The bound on a read without a proof stays. | Unchecked |
-| `TestRepeatedRotationReturnsRoutersToARestoreUnderARetiredRoot`, formerly `TestKnownIssueRestoreUnderRetiredRootStrandsRouters` | Requires the refusal, and its remedy. The product is unchanged, and the known issue stays. | [A thief of those files holds the same keys](bugs/open-credential-issues.md). | Unchecked |
-| `TestSurvivorThatMissedARevocationIssuesSessions`, formerly `TestKnownIssueSurvivorThatMissedARevocationIssuesNoSession` | Causes a real revocation. | It committed an unusable key itself, which no fix could change. | Unchecked |
-| `TestSuddenOverloadOfEgressesRefusesEveryDialInTime`, formerly `TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly` | Requires timely refusals. The product is unchanged. | [It no longer showed slow refusals](bugs/overload-still-open.md#a-later-measurement), only a rare one that also matches `OUTCOME_UNKNOWN`. | Unchecked |
-| `TestClientLeavesIngressWithNoLinkForRouterWithNoController` | Requires that the client stays at router 1, and cuts that router's links. The bounds are the same. | Its setup required [a needless move](bugs/client-moved-to-standby-without-controller.md). | Unchecked |
-| `TestIdleStreamMovesToStandbyWithLinkThatIngressHasLost`, formerly an expected failure | Also cuts the standby's link to router 6. | The fix needs a route of the standby on the surviving path. The other case is `TestKnownIssueIdleStreamMissesStandbyWhoseRoutesAvoidItsPath`. | Unchecked |
-| `TestBindingKnownIssueExitGivesEOFToUnfinishedStream` | Deleted. Its Python case is a scenario that requires all data. Of its two Java scenarios, `replace_handler_after_writes` expects a socket's EOF. | Python is fixed, and Java [only if a write follows the replacement](bugs/java-replaced-handler-hides-failure.md). | Unchecked |
-| `TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults` | Gains a flush, a bound socket and a device with its own search domain. A sixth fault changes each seed's order. | Tests of fixes | Unchecked |
-| `TestMinorityServesAndRefusesWrites` | A refusal over 1 s is measured again, twice at most, if the machine stalled during that command. | [A stall proves nothing](tests-under-stalls.md). A pass still needs a refusal within 1 s. | Unchecked |
-| `TestRun`, `TestWorkersAgreeWithoutCoordination` | A run that fails only the refusal within 1 s, beside a generator's lag of 100 ms or more, is inconclusive. The workers have 60 s for their setup, not 15 s. | [Both failed under random pauses](tests-under-stalls.md). | Unchecked |
-| The tests of `apiclient` with fake controllers | Run on a simulated clock and network, with no repetition or excuse. `TestRefusedReadDoesNotWaitForASilentController` allows 875 ms and `TestLinearizableRuntimeReadHasADeadline` 1 s, where both allowed 5 s. | [One depended on the machine's load](bugs/paused-client-asked-no-second-controller.md). Other packages cover real TCP. | Unchecked |
+| `TestDistantReadThatWaitsForDiskIsRefusedInTime`, formerly `TestKnownIssueDistantReadThatWaitsForDiskIsRefusedLate` | A proved read is timed from the loss of quorum. The product is unchanged. | It counted 1 s from a client's start that preceded the loss. The bound on a read without a proof stays. | Hides no broken promise. It tries three delays where it tried one. |
+| `TestRepeatedRotationReturnsRoutersToARestoreUnderARetiredRoot`, formerly `TestKnownIssueRestoreUnderRetiredRootStrandsRouters` | Requires the refusal, and its remedy. The product is unchanged, and the known issue stays. | [A thief of those files holds the same keys](bugs/open-credential-issues.md). | **A bug turned into a limit,** not a fix. It checks only a router's TLS dial. |
+| `TestSurvivorThatMissedARevocationIssuesSessions`, formerly `TestKnownIssueSurvivorThatMissedARevocationIssuesNoSession` | Causes a real revocation. | It committed an unusable key itself, which no fix could change. | As strict or stricter. A later change is unchecked: its setup restarts a controller and waits until that is ready, because 2 of 200 runs failed under pauses. |
+| `TestSuddenOverloadOfEgressesRefusesEveryDialInTime`, formerly `TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly` | Requires timely refusals. The product is unchanged. | [It no longer showed slow refusals](bugs/overload-still-open.md#a-later-measurement), only a rare one that also matches `OUTCOME_UNKNOWN`. | **Another predicate.** It adds a time bound, passes an error that matches both codes, and runs 5 seeds where 30 were searched. The known issue has lost its test. |
+| `TestClientLeavesIngressWithNoLinkForRouterWithNoController` | Requires that the client stays at router 1, and cuts that router's links. The bounds are the same. | Its setup required [a needless move](bugs/client-moved-to-standby-without-controller.md). | As strict |
+| `TestIdleStreamMovesToStandbyWithLinkThatIngressHasLost`, formerly an expected failure | Also cuts the standby's link to router 6. | The fix needs a route of the standby on the surviving path. The other case is `TestKnownIssueIdleStreamMissesStandbyWhoseRoutesAvoidItsPath`. | **Easier.** The original setup still fails with 3 of 6 seeds, and is in no test. The fix is partial. |
+| `TestBindingKnownIssueExitGivesEOFToUnfinishedStream` | Deleted. Its Python case is a scenario that requires all data. Of its two Java scenarios, `replace_handler_after_writes` expects a socket's EOF. | Python is fixed, and Java [only if a write follows the replacement](bugs/java-replaced-handler-hides-failure.md). | Stricter for Python. **Weaker for Java:** that scenario writes all data first, so no test shows the cut stream with EOF, which still happens. |
+| `TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults` | Gains a flush, a bound socket and a device with its own search domain. A sixth fault changes each seed's order. | Tests of fixes | As strict or stricter |
+| `TestMinorityServesAndRefusesWrites` | A refusal over 1 s is measured again, twice at most, if the machine stalled during that command. | [A stall proves nothing](tests-under-stalls.md). A pass still needs a refusal within 1 s. | **Slightly weaker,** say two testers. A stall of 100 ms excuses a late refusal of any length, and the repetition is not the first write after the loss. |
+| `TestRun`, `TestWorkersAgreeWithoutCoordination` | A run that fails only the refusal within 1 s, beside a generator's lag of 100 ms or more, is inconclusive. The workers have 60 s for their setup, not 15 s. | [Both failed under random pauses](tests-under-stalls.md). | **Weaker.** A lag of any connect excuses a late refusal of any length, even far from it in time. The 60 s are only setup. |
+| The tests of `apiclient` with fake controllers | Run on a simulated clock and network, with no repetition or excuse. `TestRefusedReadDoesNotWaitForASilentController` allows 875 ms and `TestLinearizableRuntimeReadHasADeadline` 1 s, where both allowed 5 s. | [One depended on the machine's load](bugs/paused-client-asked-no-second-controller.md). Other packages cover real TCP. | As strict or stricter. They no longer count CPU time. |
 | `deploy/prometheus/alerts_test.yaml` | Expects the new summary of `HoldfastNoQuorum`. | The old one was false for a sole voter. | Unchecked |
-| `TestAddressableServiceHasOrdinaryDiagnosis` | One more case | Test of a fix | Unchecked |
+| `TestAddressableServiceHasOrdinaryDiagnosis` | One more case | Test of a fix | As strict or stricter |
 | The console's test of a verdict with 122 services | Expects "the configuration does not let the host serve", not "the host is down". | Its terminator is disabled, so the old verdict was false. | Unchecked |
+| `TestServersKeepNothingThatWasWithdrawn` | Its oracle has lost the exception `mayLoseMessages`. | [That bug](bugs/dropped-message-showed-removed-attribute.md) is fixed. | Unchecked |
+| `TestValidTokenDoesNotOutlastTheLease` | Its token is issued 5 minutes before the same expiry. The assertions are the same. | No controller issues a token with a lifetime of 24 minutes. | Unchecked |
+| `TestDownloadFillsLineDuringAndAfterLastingDelay` | Runs at three fixed phases of the drains. A fourth is `TestKnownIssueQueueOutlastsDelayThatEndsAtDrain`. `runVirtual` starts every test of `transport` at a fixed phase. | Its phase followed the real hour, and [8 of 64 phases miss its limits](bugs/lasting-delay-shrinks-window.md). That bug is open. | Unchecked |
+| `TestProxyServesOnlyNeighborsAndReachesOnlyMembers` | First waits until the router admits its neighbor. | 3 of 320 runs failed before, and none after. | Unchecked |
+
+A tester's script for `resolve` before a forced recovery was replaced by a copy that fails only on the word "never". Its checker calls that **weaker**: the write still applies, which is now a known issue.
 
 ### Expected failures that became assertions
 
 | Test | Verdict |
 |---|---|
-| `TestJoiningControllerIsTheSecondDiskOfASoleVoter`, `TestSoleVoterAnswersInTimeBesideOneWayLinks` | Unchecked |
-| `TestClientDoesNotMoveToStandbyWithoutController`, `TestEditOfPreviousReleaseDeniesOnlyItsClientsBesideAStaleSurvivor` | Unchecked |
-| `TestStrictReversePathFilterAdmitsRepliesOfPolicyRoute`, `TestSearchOfMasqueradedDeviceGetsNoPublicAddress` | Unchecked |
-| `TestLateAnswerDoesNotDelayLeavingSilentIngress` | Unchecked |
+| `TestJoiningControllerIsTheSecondDiskOfASoleVoter`, `TestSoleVoterAnswersInTimeBesideOneWayLinks` | As strict or stricter |
+| `TestClientDoesNotMoveToStandbyWithoutController`, `TestEditOfPreviousReleaseDeniesOnlyItsClientsBesideAStaleSurvivor` | Stricter. The second test misses removed attributes and terminators, which its fix let return. |
+| `TestStrictReversePathFilterAdmitsRepliesOfPolicyRoute`, `TestSearchOfMasqueradedDeviceGetsNoPublicAddress` | As strict or stricter |
+| `TestLateAnswerDoesNotDelayLeavingSilentIngress` | Stricter |
 
 ### Changes of helpers only
 
 | Test | Change | Verdict |
 |---|---|---|
-| The data plane's simulation | Its controllers keep a presence table, and its routers are told that their timers are late, as real ones are. `hasUsablePath` counts a controller behind a neighbor in one new test. | Unchecked |
-| `TestClusterOfOneGrowsOnlyIfItCanRecordThat`, `TestLargeIPv4ReplyPassesLinkWithSmallerMTU` | Share their setup with a new test. | Unchecked |
-| `TestKnownIssueFlushedRulesetLetsBoundSocketSendInClear`, `fakeSystem` of `intercept` | A new skip message, and one more method | Unchecked |
-| `lineLoad.measure` of `transport` | Reads the line's delay under its mutex. | Unchecked |
+| The data plane's simulation | Its controllers keep a presence table, and its routers are told that their timers are late, as real ones are. `hasUsablePath` counts a controller behind a neighbor in one new test. | As strict |
+| `TestClusterOfOneGrowsOnlyIfItCanRecordThat`, `TestLargeIPv4ReplyPassesLinkWithSmallerMTU` | Share their setup with a new test. | As strict |
+| `TestKnownIssueFlushedRulesetLetsBoundSocketSendInClear`, `fakeSystem` of `intercept` | A new skip message, and one more method | The message is as strict. `fakeSystem` is unchecked. |
+| `lineLoad.measure` of `transport` | Reads the line's delay under its mutex. | As strict |
+| `RetryTransient` of `testcluster` | Also repeats `OVERLOADED` in a setup, because a pause of 500 ms sheds a queued login. | Unchecked |
+| `TestRouterWithholdsAttributeThatNoControllerCanSign`, `TestRestartedHostKeepsPortClosed`, `TestLossSurvivesCrashBeforeFeedIsSaved` | Their setup moved into helpers. | Unchecked |
