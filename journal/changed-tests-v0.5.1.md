@@ -87,7 +87,7 @@ A tester's script for `resolve` before a forced recovery was replaced by a copy 
 | Test | Verdict |
 |---|---|
 | `TestJoiningControllerIsTheSecondDiskOfASoleVoter`, `TestSoleVoterAnswersInTimeBesideOneWayLinks` | As strict or stricter |
-| `TestClientDoesNotMoveToStandbyWithoutController`, `TestEditOfPreviousReleaseDeniesOnlyItsClientsBesideAStaleSurvivor` | Stricter. The second test misses removed attributes and terminators, which its fix let return. |
+| `TestClientDoesNotMoveToStandbyWithoutController` | Stricter |
 | `TestStrictReversePathFilterAdmitsRepliesOfPolicyRoute`, `TestSearchOfMasqueradedDeviceGetsNoPublicAddress` | As strict or stricter |
 | `TestLateAnswerDoesNotDelayLeavingSilentIngress` | Stricter |
 

@@ -21,5 +21,5 @@ func TruncateRouterKey(publicKey []byte) []byte {
 func (r *Replica) AllowsDirectLink(peer ids.Router, publicKey []byte) bool {
 	listed := r.records.findRow(newKey(routerKind, uint32(peer))).getKeyPrefix()
 	isListed := len(listed) > 0 && bytes.Equal(listed, TruncateRouterKey(publicKey))
-	return isListed && !r.pending.records[routerKind].contains(uint32(peer)) && !r.pending.routerKeys.contains(uint32(peer))
+	return isListed && !r.pending.records[routerKind].contains(uint32(peer))
 }

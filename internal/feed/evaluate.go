@@ -163,9 +163,6 @@ func (v view) Allows(action apiv1.Action, identity, target policy.Entity) bool {
 	if hasAttributes && v.lost == nil {
 		return rules.Allows(action, identity, target)
 	}
-	if v.lost != nil && v.lost.permissions.contains(action, identity.ID, target.ID) {
-		return false
-	}
 	return slices.ContainsFunc(rules.FindRules(action, policy.TargetSide, target), func(id uint32) bool {
 		found := v.findRow(policyKind, id)
 		if found == nil || hasAttributes {

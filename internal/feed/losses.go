@@ -13,9 +13,6 @@ type losses struct {
 	index      uint64
 	records    [kindCount]idRanges
 	identities idRanges
-	// permissions and routerKeys hold only what controllers without a feed have announced.
-	permissions lostPermissions
-	routerKeys  idRanges
 }
 
 // addMessage makes l a superset of message too.
@@ -27,8 +24,6 @@ func (l *losses) addMessage(message *wirev1.FeedLosses) {
 		l.records[kind] = append(decodeRanges(encoded), l.records[kind]...).cover(maxLossRanges)
 	}
 	l.identities = append(decodeRanges(message.IdentityRanges), l.identities...).cover(maxLossRanges)
-	l.routerKeys = append(decodeRanges(message.RouterKeyRanges), l.routerKeys...).cover(maxLossRanges)
-	l.permissions = l.permissions.addSets(message.Permissions)
 	l.index = max(l.index, message.Index)
 }
 
@@ -40,7 +35,7 @@ func (l *losses) encode() *wirev1.FeedLosses {
 	return &wirev1.FeedLosses{
 		Index: l.index, PolicyRanges: l.records[policyKind].encode(), ServiceRanges: l.records[serviceKind].encode(),
 		RouterRanges: l.records[routerKind].encode(), IdentityRanges: l.identities.encode(),
-		TerminatorRanges: l.records[terminatorKind].encode(), Permissions: l.permissions.encode(), RouterKeyRanges: l.routerKeys.encode(),
+		TerminatorRanges: l.records[terminatorKind].encode(),
 	}
 }
 
@@ -55,11 +50,11 @@ func MergeLosses(messages ...*wirev1.FeedLosses) *wirev1.FeedLosses {
 	return merged.encode()
 }
 
-// namesSubject reports whether l names an identity, the service or a router of access, or a permission that it needs.
+// namesSubject reports whether l names an identity, the service or a router of access.
 func (l *losses) namesSubject(access *policy.Access) bool {
 	namesParty := l.identities.contains(uint32(access.Client.ID)) || l.identities.contains(uint32(access.Host.ID))
 	namesRouter := l.records[routerKind].contains(uint32(access.Ingress)) || l.records[routerKind].contains(uint32(access.Egress))
-	return namesParty || namesRouter || l.records[serviceKind].contains(uint32(access.Service)) || l.permissions.concernsAccess(access)
+	return namesParty || namesRouter || l.records[serviceKind].contains(uint32(access.Service))
 }
 
 // listLosses returns a superset of the records that have lost access after afterIndex, as far as the log knows.

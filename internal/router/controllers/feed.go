@@ -66,7 +66,7 @@ func (f *Feed) handleStatus(now clock.Instant, session *Session, status *wirev1.
 	if status.Feed.GetPage().GetHead() != nil {
 		f.handleNotice(now, session, status.Feed)
 	} else if session.feedHead == nil && status.Changes != nil {
-		f.suspectLosses(now, feed.ConvertChanges(status.Changes, f.Index(), session.wasReady))
+		f.suspectChanges(now, status.Changes)
 	}
 	f.RenewLease(status.Index, status.TicketExpiryMs)
 }

@@ -10,8 +10,9 @@ import (
 
 // A controller of v0.4.1 sends no notice of the feed. What it names as revoked is suspected until the replica has reached it.
 
-func (f *Feed) suspectLosses(now clock.Instant, lost *wirev1.FeedLosses) {
+func (f *Feed) suspectChanges(now clock.Instant, changes *wirev1.Changes) {
 	f.update(now, 0, func() error {
+		lost := feed.ConvertChanges(changes)
 		f.saveLosses(lost)
 		f.AddLosses(lost)
 		return nil
@@ -23,7 +24,18 @@ func (f *Feed) suspectSubjects(now clock.Instant, index uint64, subjects []*wire
 	if index <= f.heardIndex || len(subjects) == 0 {
 		return
 	}
-	f.suspectLosses(now, feed.ConvertSubjects(index, subjects))
+	changes := &wirev1.Changes{RevocationIndex: index}
+	for _, subject := range subjects {
+		switch {
+		case subject.GetIdentityId() != 0:
+			changes.Identities = append(changes.Identities, subject.IdentityId)
+		case subject.GetServiceId() != 0:
+			changes.Services = append(changes.Services, subject.ServiceId)
+		case subject.GetRouterId() != 0:
+			changes.Routers = append(changes.Routers, subject.RouterId)
+		}
+	}
+	f.suspectChanges(now, changes)
 }
 
 // migrateDenials moves the denials that a router of v0.4.1 has saved into the replica.

@@ -94,7 +94,6 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 	}
 	hasOtherSlowLinks := !slices.Equal(session.status.GetSlowLinks(), status.SlowLinks)
 	session.scoreStatus(now)
-	session.wasReady = session.status.GetReady()
 	// Under load every status has another list, and each call joins those of all controllers. The next heartbeat applies the further lists.
 	if session.status = status; hasOtherSlowLinks && !p.hasAppliedSlowLinks {
 		p.hasAppliedSlowLinks = true

@@ -70,8 +70,6 @@ type Session struct {
 	feedHead *wirev1.FeedHead
 	// isTrusted says that the last status was of the router's cluster epoch.
 	isTrusted bool
-	// wasReady says that the status before the last one was ready, so that the last one's changes cover only the time between them.
-	wasReady bool
 	// held has the configurations and blocks that wait for isTrusted.
 	held []*wirev1.ControllerMessage
 	// sampledAt is when the latency was last measured, or Hello was sent.

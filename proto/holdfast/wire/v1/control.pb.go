@@ -2003,9 +2003,7 @@ type Denial struct {
 	// The one key of identity_id that is not denied, or 0.
 	ValidKeyPrefix uint64 `protobuf:"fixed64,4,opt,name=valid_key_prefix,json=validKeyPrefix,proto3" json:"valid_key_prefix,omitempty"`
 	// The permission was to bind service_id. Otherwise it was to dial.
-	IsHost bool `protobuf:"varint,90,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
-	// Only from a controller of v0.4.1. If set, no other field is.
-	Permissions   *PermissionSet `protobuf:"bytes,91,opt,name=permissions,proto3" json:"permissions,omitempty"`
+	IsHost        bool `protobuf:"varint,90,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2073,13 +2071,6 @@ func (x *Denial) GetIsHost() bool {
 		return x.IsHost
 	}
 	return false
-}
-
-func (x *Denial) GetPermissions() *PermissionSet {
-	if x != nil {
-		return x.Permissions
-	}
-	return nil
 }
 
 // IndexRange holds the log indexes between its fields, and neither of them.
@@ -6741,7 +6732,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rlost_egresses\x18f \x03(\v2#.holdfast.wire.v1.RouterIncarnationR\flostEgresses\x120\n" +
 	"\x04lost\x18\v \x01(\v2\x1c.holdfast.wire.v1.IndexRangeR\x04lost\x122\n" +
 	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\x12-\n" +
-	"\x12service_statements\x18g \x03(\fR\x11serviceStatements\"\xeb\x01\n" +
+	"\x12service_statements\x18g \x03(\fR\x11serviceStatements\"\xae\x01\n" +
 	"\x06Denial\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -6749,8 +6740,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"service_id\x18\x02 \x01(\rR\tserviceId\x12\x1b\n" +
 	"\trouter_id\x18\x03 \x01(\rR\brouterId\x12(\n" +
 	"\x10valid_key_prefix\x18\x04 \x01(\x06R\x0evalidKeyPrefix\x12\x17\n" +
-	"\ais_host\x18Z \x01(\bR\x06isHost\x12A\n" +
-	"\vpermissions\x18[ \x01(\v2\x1f.holdfast.wire.v1.PermissionSetR\vpermissions\":\n" +
+	"\ais_host\x18Z \x01(\bR\x06isHostJ\x04\b[\x10\\\":\n" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
@@ -7267,15 +7257,14 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*DiskCounter)(nil),       // 82: holdfast.wire.v1.DiskCounter
 	(*ClusterEpoch)(nil),      // 83: holdfast.wire.v1.ClusterEpoch
 	(*KeySetVersion)(nil),     // 84: holdfast.wire.v1.KeySetVersion
-	(*PermissionSet)(nil),     // 85: holdfast.wire.v1.PermissionSet
-	(*ListenerRecord)(nil),    // 86: holdfast.wire.v1.ListenerRecord
-	(*CertifiedKeySet)(nil),   // 87: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 88: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 89: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 90: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 91: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 92: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 93: holdfast.v1.ErrorCode
+	(*ListenerRecord)(nil),    // 85: holdfast.wire.v1.ListenerRecord
+	(*CertifiedKeySet)(nil),   // 86: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 87: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 88: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 89: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 90: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 91: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 92: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	5,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -7342,66 +7331,65 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	17,  // 61: holdfast.wire.v1.Changes.lost_egresses:type_name -> holdfast.wire.v1.RouterIncarnation
 	15,  // 62: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
 	14,  // 63: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	85,  // 64: holdfast.wire.v1.Denial.permissions:type_name -> holdfast.wire.v1.PermissionSet
-	86,  // 65: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
-	20,  // 66: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	14,  // 67: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	22,  // 68: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	23,  // 69: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	24,  // 70: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	26,  // 71: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	28,  // 72: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	30,  // 73: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	31,  // 74: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	81,  // 75: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	42,  // 76: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	87,  // 77: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	34,  // 78: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	36,  // 79: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	31,  // 80: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	38,  // 81: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	34,  // 82: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	76,  // 83: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	88,  // 84: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	87,  // 85: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	31,  // 86: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	44,  // 87: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
-	44,  // 88: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
-	44,  // 89: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
-	47,  // 90: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
-	47,  // 91: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	31,  // 92: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	51,  // 93: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	34,  // 94: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	89,  // 95: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	90,  // 96: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	86,  // 97: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	2,   // 98: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	51,  // 99: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	60,  // 100: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	89,  // 101: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	90,  // 102: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	86,  // 103: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	2,   // 104: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	91,  // 105: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	90,  // 106: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	31,  // 107: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	92,  // 108: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	31,  // 109: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	60,  // 110: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	61,  // 111: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	93,  // 112: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	61,  // 113: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	62,  // 114: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	65,  // 115: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	60,  // 116: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	70,  // 117: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	31,  // 118: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	119, // [119:119] is the sub-list for method output_type
-	119, // [119:119] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	85,  // 64: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
+	20,  // 65: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	14,  // 66: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	22,  // 67: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	23,  // 68: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	24,  // 69: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	26,  // 70: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	28,  // 71: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	30,  // 72: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	31,  // 73: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	81,  // 74: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	42,  // 75: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	86,  // 76: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	34,  // 77: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	36,  // 78: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	31,  // 79: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	38,  // 80: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	34,  // 81: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	76,  // 82: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	87,  // 83: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	86,  // 84: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	31,  // 85: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	44,  // 86: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	44,  // 87: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	44,  // 88: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	47,  // 89: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	47,  // 90: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	31,  // 91: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	51,  // 92: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	34,  // 93: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	88,  // 94: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	89,  // 95: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	85,  // 96: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	2,   // 97: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	51,  // 98: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	60,  // 99: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	88,  // 100: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	89,  // 101: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	85,  // 102: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	2,   // 103: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	90,  // 104: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	89,  // 105: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	31,  // 106: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	91,  // 107: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	31,  // 108: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	60,  // 109: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	61,  // 110: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	92,  // 111: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	61,  // 112: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	62,  // 113: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	65,  // 114: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	60,  // 115: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	70,  // 116: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	31,  // 117: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }

@@ -760,7 +760,6 @@ func (m *Denial) CloneVT() *Denial {
 	r.RouterId = m.RouterId
 	r.ValidKeyPrefix = m.ValidKeyPrefix
 	r.IsHost = m.IsHost
-	r.Permissions = m.Permissions.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4059,9 +4058,6 @@ func (this *Denial) EqualVT(that *Denial) bool {
 		return false
 	}
 	if this.IsHost != that.IsHost {
-		return false
-	}
-	if !this.Permissions.EqualVT(that.Permissions) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8617,18 +8613,6 @@ func (m *Denial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Permissions != nil {
-		size, err := m.Permissions.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xda
 	}
 	if m.IsHost {
 		i--
@@ -14055,10 +14039,6 @@ func (m *Denial) SizeVT() (n int) {
 	}
 	if m.IsHost {
 		n += 3
-	}
-	if m.Permissions != nil {
-		l = m.Permissions.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20387,42 +20367,6 @@ func (m *Denial) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsHost = bool(v != 0)
-		case 91:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Permissions", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Permissions == nil {
-				m.Permissions = &PermissionSet{}
-			}
-			if err := m.Permissions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

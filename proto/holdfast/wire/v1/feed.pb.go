@@ -410,12 +410,8 @@ type FeedLosses struct {
 	RouterRanges     []uint32 `protobuf:"varint,4,rep,packed,name=router_ranges,json=routerRanges,proto3" json:"router_ranges,omitempty"`
 	IdentityRanges   []uint32 `protobuf:"varint,5,rep,packed,name=identity_ranges,json=identityRanges,proto3" json:"identity_ranges,omitempty"`
 	TerminatorRanges []uint32 `protobuf:"varint,30,rep,packed,name=terminator_ranges,json=terminatorRanges,proto3" json:"terminator_ranges,omitempty"`
-	// The remaining fields are only in a router's files. They hold what controllers of v0.4.1 have announced.
-	Permissions []*PermissionSet `protobuf:"bytes,31,rep,name=permissions,proto3" json:"permissions,omitempty"`
-	// The routers whose key may have been replaced.
-	RouterKeyRanges []uint32 `protobuf:"varint,32,rep,packed,name=router_key_ranges,json=routerKeyRanges,proto3" json:"router_key_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedLosses) Reset() {
@@ -490,100 +486,6 @@ func (x *FeedLosses) GetTerminatorRanges() []uint32 {
 	return nil
 }
 
-func (x *FeedLosses) GetPermissions() []*PermissionSet {
-	if x != nil {
-		return x.Permissions
-	}
-	return nil
-}
-
-func (x *FeedLosses) GetRouterKeyRanges() []uint32 {
-	if x != nil {
-		return x.RouterKeyRanges
-	}
-	return nil
-}
-
-// PermissionSet says that each of its identities has lost each of its services or routers. Its lists are as in FeedLosses.
-type PermissionSet struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	IdentityRanges []uint32               `protobuf:"varint,1,rep,packed,name=identity_ranges,json=identityRanges,proto3" json:"identity_ranges,omitempty"`
-	// One of these two is empty.
-	ServiceRanges []uint32 `protobuf:"varint,2,rep,packed,name=service_ranges,json=serviceRanges,proto3" json:"service_ranges,omitempty"`
-	RouterRanges  []uint32 `protobuf:"varint,3,rep,packed,name=router_ranges,json=routerRanges,proto3" json:"router_ranges,omitempty"`
-	// The permissions were to bind the services. Otherwise they were to dial.
-	IsHost bool `protobuf:"varint,4,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
-	// In a Denial: the write that removed them.
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PermissionSet) Reset() {
-	*x = PermissionSet{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PermissionSet) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PermissionSet) ProtoMessage() {}
-
-func (x *PermissionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PermissionSet.ProtoReflect.Descriptor instead.
-func (*PermissionSet) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *PermissionSet) GetIdentityRanges() []uint32 {
-	if x != nil {
-		return x.IdentityRanges
-	}
-	return nil
-}
-
-func (x *PermissionSet) GetServiceRanges() []uint32 {
-	if x != nil {
-		return x.ServiceRanges
-	}
-	return nil
-}
-
-func (x *PermissionSet) GetRouterRanges() []uint32 {
-	if x != nil {
-		return x.RouterRanges
-	}
-	return nil
-}
-
-func (x *PermissionSet) GetIsHost() bool {
-	if x != nil {
-		return x.IsHost
-	}
-	return false
-}
-
-func (x *PermissionSet) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
 // FeedRequest asks for one page. It holds the whole state of a transfer, so any controller can continue it.
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -603,7 +505,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +517,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +530,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedRequest) GetRecords() *FeedPosition {
@@ -684,7 +586,7 @@ type FeedPosition struct {
 
 func (x *FeedPosition) Reset() {
 	*x = FeedPosition{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +598,7 @@ func (x *FeedPosition) String() string {
 func (*FeedPosition) ProtoMessage() {}
 
 func (x *FeedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +611,7 @@ func (x *FeedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPosition.ProtoReflect.Descriptor instead.
 func (*FeedPosition) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedPosition) GetAfterIndex() uint64 {
@@ -755,7 +657,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +669,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +682,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedRecord) GetKind() FeedKind {
@@ -887,7 +789,7 @@ type FeedPolicyDelta struct {
 
 func (x *FeedPolicyDelta) Reset() {
 	*x = FeedPolicyDelta{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +801,7 @@ func (x *FeedPolicyDelta) String() string {
 func (*FeedPolicyDelta) ProtoMessage() {}
 
 func (x *FeedPolicyDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +814,7 @@ func (x *FeedPolicyDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPolicyDelta.ProtoReflect.Descriptor instead.
 func (*FeedPolicyDelta) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedPolicyDelta) GetAddedIdentities() []uint32 {
@@ -959,7 +861,7 @@ type FeedListener struct {
 
 func (x *FeedListener) Reset() {
 	*x = FeedListener{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +873,7 @@ func (x *FeedListener) String() string {
 func (*FeedListener) ProtoMessage() {}
 
 func (x *FeedListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +886,7 @@ func (x *FeedListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedListener.ProtoReflect.Descriptor instead.
 func (*FeedListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedListener) GetServiceId() uint32 {
@@ -1036,7 +938,7 @@ type ListenerSettings struct {
 
 func (x *ListenerSettings) Reset() {
 	*x = ListenerSettings{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +950,7 @@ func (x *ListenerSettings) String() string {
 func (*ListenerSettings) ProtoMessage() {}
 
 func (x *ListenerSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +963,7 @@ func (x *ListenerSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenerSettings.ProtoReflect.Descriptor instead.
 func (*ListenerSettings) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListenerSettings) GetCost() uint32 {
@@ -1104,7 +1006,7 @@ type FeedCluster struct {
 
 func (x *FeedCluster) Reset() {
 	*x = FeedCluster{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1018,7 @@ func (x *FeedCluster) String() string {
 func (*FeedCluster) ProtoMessage() {}
 
 func (x *FeedCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1031,7 @@ func (x *FeedCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCluster.ProtoReflect.Descriptor instead.
 func (*FeedCluster) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedCluster) GetSigningKeys() []*FeedSigningKey {
@@ -1164,7 +1066,7 @@ type FeedSigningKey struct {
 
 func (x *FeedSigningKey) Reset() {
 	*x = FeedSigningKey{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1078,7 @@ func (x *FeedSigningKey) String() string {
 func (*FeedSigningKey) ProtoMessage() {}
 
 func (x *FeedSigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1091,7 @@ func (x *FeedSigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSigningKey.ProtoReflect.Descriptor instead.
 func (*FeedSigningKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedSigningKey) GetControllerId() uint32 {
@@ -1226,7 +1128,7 @@ type FeedSelector struct {
 
 func (x *FeedSelector) Reset() {
 	*x = FeedSelector{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1140,7 @@ func (x *FeedSelector) String() string {
 func (*FeedSelector) ProtoMessage() {}
 
 func (x *FeedSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1153,7 @@ func (x *FeedSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSelector.ProtoReflect.Descriptor instead.
 func (*FeedSelector) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedSelector) GetAll() bool {
@@ -1298,7 +1200,7 @@ type IdentityRecord struct {
 
 func (x *IdentityRecord) Reset() {
 	*x = IdentityRecord{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1212,7 @@ func (x *IdentityRecord) String() string {
 func (*IdentityRecord) ProtoMessage() {}
 
 func (x *IdentityRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1225,7 @@ func (x *IdentityRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRecord.ProtoReflect.Descriptor instead.
 func (*IdentityRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IdentityRecord) GetId() uint32 {
@@ -1372,7 +1274,7 @@ type IdentityRecords struct {
 
 func (x *IdentityRecords) Reset() {
 	*x = IdentityRecords{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1286,7 @@ func (x *IdentityRecords) String() string {
 func (*IdentityRecords) ProtoMessage() {}
 
 func (x *IdentityRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1299,7 @@ func (x *IdentityRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRecords.ProtoReflect.Descriptor instead.
 func (*IdentityRecords) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IdentityRecords) GetHead() *FeedHead {
@@ -1438,7 +1340,7 @@ type IdentityChange struct {
 
 func (x *IdentityChange) Reset() {
 	*x = IdentityChange{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1352,7 @@ func (x *IdentityChange) String() string {
 func (*IdentityChange) ProtoMessage() {}
 
 func (x *IdentityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1365,7 @@ func (x *IdentityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityChange.ProtoReflect.Descriptor instead.
 func (*IdentityChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdentityChange) GetIndex() uint64 {
@@ -1544,7 +1446,7 @@ type SavedFeed struct {
 
 func (x *SavedFeed) Reset() {
 	*x = SavedFeed{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1458,7 @@ func (x *SavedFeed) String() string {
 func (*SavedFeed) ProtoMessage() {}
 
 func (x *SavedFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1471,7 @@ func (x *SavedFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedFeed.ProtoReflect.Descriptor instead.
 func (*SavedFeed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavedFeed) GetFormatVersion() uint32 {
@@ -1612,7 +1514,7 @@ type FeedLease struct {
 
 func (x *FeedLease) Reset() {
 	*x = FeedLease{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1526,7 @@ func (x *FeedLease) String() string {
 func (*FeedLease) ProtoMessage() {}
 
 func (x *FeedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1539,7 @@ func (x *FeedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedLease.ProtoReflect.Descriptor instead.
 func (*FeedLease) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedLease) GetHead() *FeedHead {
@@ -1692,7 +1594,7 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\v2\x1a.holdfast.wire.v1.FeedPageR\x04page\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x124\n" +
-	"\x06losses\x18\x04 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses\"\xd8\x02\n" +
+	"\x06losses\x18\x04 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses\"\xe9\x01\n" +
 	"\n" +
 	"FeedLosses\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12#\n" +
@@ -1700,15 +1602,7 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\x0eservice_ranges\x18\x03 \x03(\rR\rserviceRanges\x12#\n" +
 	"\rrouter_ranges\x18\x04 \x03(\rR\frouterRanges\x12'\n" +
 	"\x0fidentity_ranges\x18\x05 \x03(\rR\x0eidentityRanges\x12+\n" +
-	"\x11terminator_ranges\x18\x1e \x03(\rR\x10terminatorRanges\x12A\n" +
-	"\vpermissions\x18\x1f \x03(\v2\x1f.holdfast.wire.v1.PermissionSetR\vpermissions\x12*\n" +
-	"\x11router_key_ranges\x18  \x03(\rR\x0frouterKeyRanges\"\xb3\x01\n" +
-	"\rPermissionSet\x12'\n" +
-	"\x0fidentity_ranges\x18\x01 \x03(\rR\x0eidentityRanges\x12%\n" +
-	"\x0eservice_ranges\x18\x02 \x03(\rR\rserviceRanges\x12#\n" +
-	"\rrouter_ranges\x18\x03 \x03(\rR\frouterRanges\x12\x17\n" +
-	"\ais_host\x18\x04 \x01(\bR\x06isHost\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\x88\x02\n" +
+	"\x11terminator_ranges\x18\x1e \x03(\rR\x10terminatorRanges\"\x88\x02\n" +
 	"\vFeedRequest\x128\n" +
 	"\arecords\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.FeedPositionR\arecords\x12>\n" +
 	"\n" +
@@ -1837,7 +1731,7 @@ func file_holdfast_wire_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(FeedKind)(0),            // 0: holdfast.wire.v1.FeedKind
 	(*FeedSubscription)(nil), // 1: holdfast.wire.v1.FeedSubscription
@@ -1845,55 +1739,53 @@ var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(*FeedPage)(nil),         // 3: holdfast.wire.v1.FeedPage
 	(*FeedNotice)(nil),       // 4: holdfast.wire.v1.FeedNotice
 	(*FeedLosses)(nil),       // 5: holdfast.wire.v1.FeedLosses
-	(*PermissionSet)(nil),    // 6: holdfast.wire.v1.PermissionSet
-	(*FeedRequest)(nil),      // 7: holdfast.wire.v1.FeedRequest
-	(*FeedPosition)(nil),     // 8: holdfast.wire.v1.FeedPosition
-	(*FeedRecord)(nil),       // 9: holdfast.wire.v1.FeedRecord
-	(*FeedPolicyDelta)(nil),  // 10: holdfast.wire.v1.FeedPolicyDelta
-	(*FeedListener)(nil),     // 11: holdfast.wire.v1.FeedListener
-	(*ListenerSettings)(nil), // 12: holdfast.wire.v1.ListenerSettings
-	(*FeedCluster)(nil),      // 13: holdfast.wire.v1.FeedCluster
-	(*FeedSigningKey)(nil),   // 14: holdfast.wire.v1.FeedSigningKey
-	(*FeedSelector)(nil),     // 15: holdfast.wire.v1.FeedSelector
-	(*IdentityRecord)(nil),   // 16: holdfast.wire.v1.IdentityRecord
-	(*IdentityRecords)(nil),  // 17: holdfast.wire.v1.IdentityRecords
-	(*IdentityChange)(nil),   // 18: holdfast.wire.v1.IdentityChange
-	(*SavedFeed)(nil),        // 19: holdfast.wire.v1.SavedFeed
-	(*FeedLease)(nil),        // 20: holdfast.wire.v1.FeedLease
-	(v1.Action)(0),           // 21: holdfast.v1.Action
-	(v1.Precedence)(0),       // 22: holdfast.v1.Precedence
+	(*FeedRequest)(nil),      // 6: holdfast.wire.v1.FeedRequest
+	(*FeedPosition)(nil),     // 7: holdfast.wire.v1.FeedPosition
+	(*FeedRecord)(nil),       // 8: holdfast.wire.v1.FeedRecord
+	(*FeedPolicyDelta)(nil),  // 9: holdfast.wire.v1.FeedPolicyDelta
+	(*FeedListener)(nil),     // 10: holdfast.wire.v1.FeedListener
+	(*ListenerSettings)(nil), // 11: holdfast.wire.v1.ListenerSettings
+	(*FeedCluster)(nil),      // 12: holdfast.wire.v1.FeedCluster
+	(*FeedSigningKey)(nil),   // 13: holdfast.wire.v1.FeedSigningKey
+	(*FeedSelector)(nil),     // 14: holdfast.wire.v1.FeedSelector
+	(*IdentityRecord)(nil),   // 15: holdfast.wire.v1.IdentityRecord
+	(*IdentityRecords)(nil),  // 16: holdfast.wire.v1.IdentityRecords
+	(*IdentityChange)(nil),   // 17: holdfast.wire.v1.IdentityChange
+	(*SavedFeed)(nil),        // 18: holdfast.wire.v1.SavedFeed
+	(*FeedLease)(nil),        // 19: holdfast.wire.v1.FeedLease
+	(v1.Action)(0),           // 20: holdfast.v1.Action
+	(v1.Precedence)(0),       // 21: holdfast.v1.Precedence
 }
 var file_holdfast_wire_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.FeedPage.head:type_name -> holdfast.wire.v1.FeedHead
-	9,  // 1: holdfast.wire.v1.FeedPage.records:type_name -> holdfast.wire.v1.FeedRecord
-	18, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
-	7,  // 3: holdfast.wire.v1.FeedPage.next:type_name -> holdfast.wire.v1.FeedRequest
+	8,  // 1: holdfast.wire.v1.FeedPage.records:type_name -> holdfast.wire.v1.FeedRecord
+	17, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
+	6,  // 3: holdfast.wire.v1.FeedPage.next:type_name -> holdfast.wire.v1.FeedRequest
 	3,  // 4: holdfast.wire.v1.FeedNotice.page:type_name -> holdfast.wire.v1.FeedPage
 	5,  // 5: holdfast.wire.v1.FeedNotice.losses:type_name -> holdfast.wire.v1.FeedLosses
-	6,  // 6: holdfast.wire.v1.FeedLosses.permissions:type_name -> holdfast.wire.v1.PermissionSet
-	8,  // 7: holdfast.wire.v1.FeedRequest.records:type_name -> holdfast.wire.v1.FeedPosition
-	8,  // 8: holdfast.wire.v1.FeedRequest.identities:type_name -> holdfast.wire.v1.FeedPosition
-	0,  // 9: holdfast.wire.v1.FeedRecord.kind:type_name -> holdfast.wire.v1.FeedKind
-	21, // 10: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
-	15, // 11: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
-	15, // 12: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
-	13, // 13: holdfast.wire.v1.FeedRecord.cluster:type_name -> holdfast.wire.v1.FeedCluster
-	11, // 14: holdfast.wire.v1.FeedRecord.listener:type_name -> holdfast.wire.v1.FeedListener
-	10, // 15: holdfast.wire.v1.FeedRecord.policy_delta:type_name -> holdfast.wire.v1.FeedPolicyDelta
-	12, // 16: holdfast.wire.v1.FeedListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
-	22, // 17: holdfast.wire.v1.ListenerSettings.precedence:type_name -> holdfast.v1.Precedence
-	14, // 18: holdfast.wire.v1.FeedCluster.signing_keys:type_name -> holdfast.wire.v1.FeedSigningKey
-	2,  // 19: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
-	16, // 20: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
-	3,  // 21: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
-	5,  // 22: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
-	2,  // 23: holdfast.wire.v1.FeedLease.head:type_name -> holdfast.wire.v1.FeedHead
-	5,  // 24: holdfast.wire.v1.FeedLease.losses:type_name -> holdfast.wire.v1.FeedLosses
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 6: holdfast.wire.v1.FeedRequest.records:type_name -> holdfast.wire.v1.FeedPosition
+	7,  // 7: holdfast.wire.v1.FeedRequest.identities:type_name -> holdfast.wire.v1.FeedPosition
+	0,  // 8: holdfast.wire.v1.FeedRecord.kind:type_name -> holdfast.wire.v1.FeedKind
+	20, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
+	14, // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
+	14, // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
+	12, // 12: holdfast.wire.v1.FeedRecord.cluster:type_name -> holdfast.wire.v1.FeedCluster
+	10, // 13: holdfast.wire.v1.FeedRecord.listener:type_name -> holdfast.wire.v1.FeedListener
+	9,  // 14: holdfast.wire.v1.FeedRecord.policy_delta:type_name -> holdfast.wire.v1.FeedPolicyDelta
+	11, // 15: holdfast.wire.v1.FeedListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
+	21, // 16: holdfast.wire.v1.ListenerSettings.precedence:type_name -> holdfast.v1.Precedence
+	13, // 17: holdfast.wire.v1.FeedCluster.signing_keys:type_name -> holdfast.wire.v1.FeedSigningKey
+	2,  // 18: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
+	15, // 19: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
+	3,  // 20: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
+	5,  // 21: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
+	2,  // 22: holdfast.wire.v1.FeedLease.head:type_name -> holdfast.wire.v1.FeedHead
+	5,  // 23: holdfast.wire.v1.FeedLease.losses:type_name -> holdfast.wire.v1.FeedLosses
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_feed_proto_init() }
@@ -1907,7 +1799,7 @@ func file_holdfast_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_feed_proto_rawDesc), len(file_holdfast_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
