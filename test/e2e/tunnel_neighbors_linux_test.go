@@ -207,3 +207,50 @@ func TestGuardOfCoveredLANLeavesOtherPolicyRoutes(t *testing.T) {
 	s.laptop.require("ip address delete 10.20.0.130/26 dev eth0")
 	waitUntil(t, convergenceTimeout, "the LAN's rule is deleted", func() error { return s.laptop.checkOutput("! ip rule | grep ^32763", "") })
 }
+
+func TestRepliesOfTunnelKeepAnotherProgramsMark(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	// A routing rule without a mask needs the same as the second chain.
+	s.laptop.require(`nft 'table inet own { chain marking { type filter hook prerouting priority mangle; iifname "holdfast0" ip daddr 192.168.50.2 meta mark set 2; }
+		chain forwarded { type filter hook forward priority 0; iifname "holdfast0" ip daddr 192.168.50.2 meta mark != 2 drop; }; }'`)
+	s.startTunnel("tunnel")
+	waitForEchoes(t, "with marked replies", s.listOutboundRoutes())
+}
+
+func TestTunnelKeepsRuleOfVPNThatResemblesItsOwn(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	// The last rule gets priority 32763.
+	original := s.laptop.require(`ip address add 10.20.0.130/26 dev eth0; ip rule add from 192.0.2.0/24 table 100
+		ip rule add not fwmark 51820 table 51820; ip rule add table main suppress_prefixlength 0; ip rule`)
+	tunnel := s.startTunnel("tunnel")
+	waitUntil(t, convergenceTimeout, "the LAN is guarded", func() error { return s.laptop.checkOutput("ip route show table 18501", "10.20.0.128/26") })
+	tunnel.Stop()
+	s.removeTunnel()
+	if remaining := s.laptop.require("ip rule"); remaining != original {
+		t.Errorf("rules after the removal:\n%s\nexpected:\n%s", remaining, original)
+	}
+}
+
+func TestStoppedTunnelDeletesGuardOfFormerLANOnceItIsBlocked(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.laptop.require("ip address add 10.20.0.130/26 dev eth0")
+	tunnel := s.startTunnel("tunnel")
+	waitUntil(t, convergenceTimeout, "the LAN is guarded, and the resolver process has the subnet", func() error {
+		return s.laptop.checkOutput("grep -q 10.20.0.0/24 "+s.resolveIdentity("scanner")+".resolver && ip route show table 18501", "10.20.0.128/26")
+	})
+	tunnel.Stop()
+	s.laptop.require("ip address delete 10.20.0.130/26 dev eth0")
+	waitUntil(t, convergenceTimeout, "the subnet's route replaces the guard", func() error {
+		return s.laptop.checkOutput("! ip route show table 18501 | grep 10.20.0.128 && ip route show table 18502", "10.20.0.0/24")
+	})
+}

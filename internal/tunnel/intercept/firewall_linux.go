@@ -200,7 +200,8 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	// No connection starts in the tunnel, so this one's server has spoken first.
 	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), isOriginalDirection, setConnectionMark(reversedMark))
 	// A firewall's lookup of the reverse path has no ports, so only the mark makes it reach routingTable.
-	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), setPacketMark(outboundMark, outboundMark))
+	// Another program's mark stays as it is, because its routing rule may have no mask.
+	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), loadMeta(expr.MetaKeyMARK).equals(encodeNative(0)...), setPacketMark(outboundMark, outboundMark))
 	for _, deviceAddress := range []netip.Addr{f.deviceAddress, deviceIPv6Address} {
 		prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), matchDestination(deviceAddress), applyVerdict(expr.VerdictAccept))
 	}

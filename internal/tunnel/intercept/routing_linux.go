@@ -108,12 +108,13 @@ func reconcileRoutes(table int, interfaceName string, linkIndex int, prefixes []
 // GuardLANs fills lanTable. It leaves out a prefix that takes the default route although the machine is attached to it.
 func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error { return s.setLANGuards(prefixes, nil) }
 
-// addLANGuards is GuardLANs, and keeps the guards that exist.
-func (s *linuxSystem) addLANGuards(prefixes []netip.Prefix) error {
+// addLANGuards is GuardLANs, and keeps the guards that exist, unless blocked covers them. Only routingTable has exemptions.
+func (s *linuxSystem) addLANGuards(prefixes, blocked []netip.Prefix) error {
 	guarded, err := listBlockedPrefixes(lanTable, s.options.Interface)
 	if err != nil {
 		return err
 	}
+	guarded = slices.DeleteFunc(guarded, func(prefix netip.Prefix) bool { return containsPrefix(blocked, prefix) })
 	slices.SortFunc(guarded, netip.Prefix.Compare)
 	return s.setLANGuards(prefixes, guarded)
 }
@@ -159,7 +160,7 @@ func replaceLANRoutes(interfaceName string, prefixes []netip.Prefix) error {
 	}
 	rules, _ := netlink.RuleList(netlink.FAMILY_ALL)
 	for _, rule := range rules {
-		if !isSpecificRouteRule(rule) {
+		if !isSpecificRouteRule(rule, rules) {
 			continue
 		}
 		prefix, _ := netip.ParsePrefix(rule.Dst.String())
@@ -178,8 +179,15 @@ func replaceLANRoutes(interfaceName string, prefixes []netip.Prefix) error {
 	return nil
 }
 
-func isSpecificRouteRule(rule netlink.Rule) bool {
-	return rule.Priority == specificRoutePriority && rule.Table == unix.RT_TABLE_MAIN && rule.SuppressPrefixlen == 0
+// isSpecificRouteRule reports whether rule is a tunnel's. wg-quick's equals that of earlier releases, and the kernel
+// gives it that priority only if rules has another program's rule with the next one.
+func isSpecificRouteRule(rule netlink.Rule, rules []netlink.Rule) bool {
+	if rule.Priority != specificRoutePriority || rule.Table != unix.RT_TABLE_MAIN || rule.SuppressPrefixlen != 0 {
+		return false
+	}
+	return rule.Dst != nil || !slices.ContainsFunc(rules, func(other netlink.Rule) bool {
+		return other.Family == rule.Family && other.Priority == lanPriority && other.Table != lanTable
+	})
 }
 
 // removeRoutes also removes the shared rules, unless another tunnel has routes.
@@ -198,7 +206,7 @@ func removeRoutes(interfaceName string) error {
 		}
 		for _, rule := range rules {
 			isSkipTarget := rule.Priority == skipTargetPriority && rule.Table == 0
-			if (rule.Table < lanTable || rule.Table > routingTable+rankCount) && rule.Goto != skipTargetPriority && !isSkipTarget && !isSpecificRouteRule(rule) {
+			if (rule.Table < lanTable || rule.Table > routingTable+rankCount) && rule.Goto != skipTargetPriority && !isSkipTarget && !isSpecificRouteRule(rule, rules) {
 				continue
 			}
 			if err := netlink.RuleDel(&rule); err != nil {

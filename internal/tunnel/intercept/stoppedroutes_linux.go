@@ -37,7 +37,11 @@ func (s *fallbackServer) reconcileStoppedRoutes() error {
 	if slices.SortFunc(blocked, netip.Prefix.Compare); !slices.Equal(routes, blocked) {
 		err = errors.Join(err, reconcileRoutes(routingTable, options.Interface, 0, routes))
 	}
-	return errors.Join(err, s.system.addLANGuards(listCoveredLANs(subnets, localSubnets)))
+	if err != nil {
+		// The kernel may lack some, so no guard is surplus.
+		routes = nil
+	}
+	return errors.Join(err, s.system.addLANGuards(listCoveredLANs(subnets, localSubnets), routes))
 }
 
 // listNAT64Prefixes takes the newly reported prefixes, and requests a discovery on a new network.
