@@ -40,7 +40,11 @@ func (t *routeTable) announceChanges(now clock.Instant) {
 }
 
 func (l *listener) needsRoutes(now clock.Instant) bool {
-	return l.hasCircuits() && (now.Sub(l.deliveredAt) < sweepInterval || !l.knowsWorkingRoute())
+	if !l.hasCircuits() {
+		return false
+	}
+	// With no controller, the host can ask nobody for a path, and nobody reports the loss of an idle route.
+	return !l.pool.IsAvailable() || now.Sub(l.deliveredAt) < sweepInterval || !l.knowsWorkingRoute()
 }
 
 func (l *listener) knowsWorkingRoute() bool {

@@ -1,8 +1,14 @@
 package dataplane
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // pauseFor pauses processes, and runs until they have resumed.
@@ -49,5 +55,31 @@ func TestOneLateTimerCausesFewLinkProbes(t *testing.T) {
 	}
 	if usual, late := countProbes(0), countProbes(650*time.Millisecond); 2*late > 3*usual {
 		t.Errorf("heartbeat_count=%d after a pause, expected at most half more than usual_count=%d", late, usual)
+	}
+}
+
+func TestNewRouteCostsAtMostOneAnnouncementForEachListener(t *testing.T) {
+	s := newScript(t, addHosts(siteHostCount-1))
+	var streams []*transfer
+	for range siteHostCount {
+		streams = append(streams, s.client.dial("alpha", idlePattern))
+	}
+	s.runFor(7 * time.Second)
+	counts := map[ids.Binding]int{}
+	s.findRouter(1).filter = func(conn *connection, sent frame) {
+		var header protocol.Header
+		if conn.queue(sent); sent.kind != protocol.FrameRouted {
+			return
+		}
+		if body, message := must(header.Parse(sent.payload)), new(wirev1.CircuitMessage); header.Kind == protocol.KindMessage {
+			if check(message.UnmarshalVT(body)); message.GetAuditReply() != nil && message.RequestId == 0 {
+				counts[header.Binding]++
+			}
+		}
+	}
+	s.findHop(streams[0], 1).crash(stateExited)
+	s.runFor(6 * time.Second)
+	if len(counts) == 0 || slices.Max(slices.Collect(maps.Values(counts))) > 1 {
+		t.Errorf("announcement_counts=%v, expected some, and none above 1", counts)
 	}
 }
