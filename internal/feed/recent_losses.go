@@ -11,6 +11,9 @@ import (
 // RecentLosses returns what LoadLog needs of the history of l, oldest first. It must not be modified.
 func (l *Log) RecentLosses() []*apiv1.IdentityLosses { return l.recentLosses }
 
+// ClearRecentLosses empties the result of RecentLosses.
+func (l *Log) ClearRecentLosses() { l.recentLosses = nil }
+
 // addRecentLosses takes ownership of members, which may be unordered.
 func (e *Edit) addRecentLosses(members idRanges) {
 	added := &apiv1.IdentityLosses{Period: e.timeMs / changeRetention.Milliseconds(), Index: e.index}

@@ -11,3 +11,5 @@
 **Test.** `TestRestartedControllerNamesLossesBeforeItsSnapshot`.
 
 **Cost.** A merge of those ranges in each write that removes an identity's access. A router with a gap may refuse a superset of what was removed, while it reaches only controllers from before the period's last loss.
+
+**A mistake in that fix.** A member that had loaded a snapshot of revision 3 remembered fewer losses than the others, so their snapshots differed after the activation. `TestOutcomesDependOnlyOnTheLog` and `TestRecordLog` showed it. The activation now clears the list.

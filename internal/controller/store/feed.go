@@ -77,6 +77,10 @@ func (s *Snapshot) newClusterRecord() *wirev1.FeedRecord {
 
 // recordFeed adds the finished transaction to the feed. It requires that touched is sorted and has no duplicate.
 func (e *edit) recordFeed() {
+	if e.isActivating(Revision4) {
+		// An earlier snapshot omits the losses, so the members may remember different ones.
+		e.history.feed.ClearRecentLosses()
+	}
 	added := e.history.feed.StartEdit(e.owner, e.index, e.transaction.TimeMs)
 	for _, object := range e.touched {
 		if _, isReplicated := feedKinds[object.kind]; isReplicated {
