@@ -13,3 +13,5 @@ The only sound rule left is to reset at every `System.exit` that follows the end
 In the remaining case the peer gets every written byte and EOF, as from a socket.
 
 **Test.** The scenarios `replace_handler_between_writes` and `replace_handler_after_writes` of `TestBindingForJavaMatchesSocket`.
+
+A handler that is replaced after the last write still gives EOF to a cut stream. `TestBindingKnownIssueExceptionGivesEOFToUnfinishedStream` shows it.

@@ -12,3 +12,12 @@ An exception's traceback keeps the variables until the caller has left that call
 **Not built.** A reset at every such finalizer is simpler, but a function that writes and returns works on a socket, and would lose its data.
 
 **Test.** The five scenarios with `local_` in their name in `TestBindingForPythonMatchesSocket`.
+
+## The first fix reset finished uploads
+
+A tester (a model) found that a loop of `json.dump(value, file)` had 2 of 3 uploads reset. The binding recorded only the innermost frame of a write, which was the library's.
+It now records the whole stack. A drop is normal at the return of any of those calls, or in a function between the writer and the innermost one that was also running at the close, unless that function is leaving an exception handler.
+Accepting every function of the stack would give EOF when a thread pool drops the exception of a task that opened the file. `TestBindingForPythonTellsFinishedFileFromAbandonedFile` has both kinds.
+
+**Open.** A function written in C, such as `pickle.dump`, frees a temporary argument at the same instruction whether it returns or raises, and the interpreter hides the pending exception from finalizers.
+That stream ends with EOF, because a reset would also hit every finished upload. `TestBindingKnownIssueExceptionGivesEOFToUnfinishedStream` shows it.

@@ -19,3 +19,8 @@ If the wrapper was never finalized, or an exception left the client's `with` blo
 **Cost.** One scan of the heap for each connection that is closed before such a wrapper, and that close can block in the flush.
 
 **Test.** 11 more scenarios of `TestBindingForPythonMatchesSocket`, and `test_unbuffered_file_writes_everything` in `check_binding.py`.
+
+## Two more cases, found by a tester (a model)
+
+- After `writable()`, an unbuffered file took any `memoryview` for that of an `io.BufferedWriter`, and wrote 262,144 bytes of 4 MiB. Only that writer's view has no `obj`, which is now the condition. Test: `test_unbuffered_file_writes_whole_memoryview_after_writable`.
+- The fix above counted no write to a text file's `buffer` as new data, so an exception after one gave EOF. Now only the text file's own flush is exempt. Test: the scenario `raise_after_late_write_to_text_buffer`.

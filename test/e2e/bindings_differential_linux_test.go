@@ -155,6 +155,7 @@ func TestBindingForPythonMatchesSocket(t *testing.T) {
 		"close_in_forked_worker":                    endsWithEOF,
 		"close_before_os_exit":                      endsWithEOF,
 		"close_before_exec":                         endsWithEOF,
+		"continue_after_exec_of_text_file":          endsWithEOF,
 		"close_before_interrupt":                    endsWithEOF,
 		"fork_in_mid_stream":                        endsWithEOF,
 		"write_in_atexit":                           endsWithEOF,
@@ -194,6 +195,19 @@ func TestBindingForPythonMatchesSocket(t *testing.T) {
 	})
 }
 
+func TestBindingForPythonTellsFinishedFileFromAbandonedFile(t *testing.T) {
+	requirePackages(t)
+	compareWithSocket(t, installPythonScenarios(t), map[string]scenarioEnd{
+		"delete_file_after_write_by_callee":                endsWithEOF,
+		"pass_temporary_file_to_callee":                    endsWithEOF,
+		"pass_temporary_file_to_thread":                    endsWithEOF,
+		"suppress_exception_of_callee_with_temporary_file": endsWithReportedReset,
+		"catch_exception_of_callee_with_temporary_file":    endsWithReportedReset,
+		"crash_in_pool_with_local_file":                    endsWithReportedReset,
+		"raise_after_late_write_to_text_buffer":            endsWithReset,
+	})
+}
+
 func TestBindingForJavaMatchesSocket(t *testing.T) {
 	requirePackages(t)
 	compareWithSocket(t, installJavaScenarios(t), map[string]scenarioEnd{
@@ -209,6 +223,23 @@ func TestBindingForJavaMatchesSocket(t *testing.T) {
 		"replace_handler_between_writes": endsWithReportedReset,
 		"terminate_in_mid_stream":        endsWithReportedReset,
 	})
+}
+
+func TestBindingKnownIssueExceptionGivesEOFToUnfinishedStream(t *testing.T) {
+	requirePackages(t)
+	listener, identityPath := listenForScenarios(t)
+	for scenario, install := range map[string]func(*testing.T) []string{
+		"raise_in_builtin_with_temporary_file": installPythonScenarios,
+		"replace_handler_in_mid_stream":        installJavaScenarios,
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			outcome := runBindingScenario(t, listener, install(t), scenario, identityPath)
+			if outcome.readError != nil || len(outcome.data) == 0 || len(outcome.data) == len(formatScenarioRecords()) {
+				t.Fatalf("the known issue no longer shows: size=%d error=%v\n%s", len(outcome.data), outcome.readError, outcome.stderr)
+			}
+			t.Skip("expected failure: the peer reads a part of the stream and EOF, as from a socket")
+		})
+	}
 }
 
 func TestBindingForCMatchesSocket(t *testing.T) {

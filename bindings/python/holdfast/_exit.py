@@ -34,20 +34,41 @@ def _walk_program_frames() -> Iterator[FrameType]:
         frame = frame.f_back
 
 
+def _is_leaving_exception_handler(frame: FrameType) -> bool:
+    """Reports whether frame is releasing an exception that it has caught, or the variable of `except ... as`."""
+    def get_operation(distance: int) -> str:
+        offset = frame.f_lasti + 2 * distance
+        return dis.opname[frame.f_code.co_code[offset]] if 0 <= offset < len(frame.f_code.co_code) else ""
+
+    return get_operation(0) == "POP_EXCEPT" or get_operation(-2) == "POP_EXCEPT" and get_operation(1).startswith("DELETE_")
+
+
 class CallStack:
-    """The calls in progress at the close of a connection. It holds no frame, which would keep that frame's files alive."""
+    """The calls in progress at the close of a connection, and at its last write. It holds no frame, which would keep that frame's files alive."""
 
     def __init__(self) -> None:
-        self._call_sites = {(frame.f_code, frame.f_lasti) for frame in _walk_program_frames()}
-        self._writer_code: CodeType | None = None
+        self._close_sites = {(frame.f_code, frame.f_lasti) for frame in _walk_program_frames()}
+        self._write_sites: list[tuple[CodeType, int]] = []
 
     def record_writer(self) -> None:
-        self._writer_code = next((frame.f_code for frame in _walk_program_frames()), None)
+        self._write_sites = [(frame.f_code, frame.f_lasti) for frame in _walk_program_frames()]
+
+    def _may_own_file(self, code: CodeType) -> bool:
+        """The file has passed from the innermost function of both stacks to the writer. A caller of that function may hold its exception."""
+        closing_codes = {closing_code for closing_code, _ in self._close_sites}
+        for writing_code, _ in self._write_sites:
+            if writing_code is code or writing_code in closing_codes:
+                return writing_code is code
+        # The program's own wrapper may still hold all of the data.
+        return not self._write_sites and code in closing_codes
 
     def is_released_normally(self) -> bool:
-        """Reports, in a finalizer, whether one of the calls has just returned, or the function that wrote last still runs.
+        """Reports, in a finalizer, whether one of the calls has just returned, or a function that may own the file drops it.
 
         After an exception, its traceback keeps the variables until the caller has left the call.
         """
         frame = next(_walk_program_frames(), None)
-        return frame is not None and ((frame.f_code, frame.f_lasti) in self._call_sites or frame.f_code is self._writer_code)
+        if frame is None or _is_leaving_exception_handler(frame):
+            return False
+        site = frame.f_code, frame.f_lasti
+        return site in self._close_sites or site in self._write_sites or self._may_own_file(frame.f_code)

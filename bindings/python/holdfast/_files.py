@@ -59,7 +59,7 @@ class RawFile(io.RawIOBase):
         self.connection, self.is_buffered, self._is_writable, self._is_text = connection, is_buffered, is_writable, is_text
         # This is set from the start of a read or a write until it has succeeded.
         self._has_failed = False
-        self.has_timed_out = self.may_be_wrapped = self._is_dropped = False
+        self.has_timed_out = self.may_be_wrapped = self.is_flushing_text = self._is_dropped = False
         connection._add_file(self, is_writable)
 
     __del__ = _finalize_file
@@ -103,8 +103,8 @@ class RawFile(io.RawIOBase):
     def write(self, data: Any) -> int:
         self._begin_transfer()
         view = memoryview(data).cast("B")
-        # Only an io.BufferedWriter, which passes a memoryview, is certain to use the count. A socket with no timeout writes everything.
-        if not self.is_buffered and not (self.may_be_wrapped and isinstance(data, memoryview)) and self.connection._get_file_timeout() is None:
+        # Only an io.BufferedWriter, whose memoryview has no underlying object, is certain to use the count. A socket with no timeout writes everything.
+        if not self.is_buffered and not (isinstance(data, memoryview) and data.obj is None) and self.connection._get_file_timeout() is None:
             self.connection.sendall(view)
             self._has_failed = False
             return len(view)
@@ -131,8 +131,8 @@ class _Writer(io.BufferedWriter):
         raw.connection._output_files.add(self)
 
     def write(self, data: Any) -> int:
-        # A _TextWriter has recorded its data.
-        is_exiting = self.raw.connection._record_writer(has_new_data=not self.raw._is_text)
+        # A _TextWriter has recorded the data that it flushes.
+        is_exiting = self.raw.connection._record_writer(has_new_data=not self.raw.is_flushing_text)
         count = super().write(data)
         if is_exiting:
             self.flush()
@@ -151,6 +151,14 @@ class _TextWriter(io.TextIOWrapper):
         if self.buffer.raw.connection._record_writer() and not self.write_through:
             self.reconfigure(write_through=True)
         return super().write(text)
+
+    def flush(self) -> None:
+        raw = self.buffer.raw
+        try:
+            raw.is_flushing_text = True
+            super().flush()
+        finally:
+            raw.is_flushing_text = False
 
 
 class _Reader(io.BufferedIOBase):

@@ -94,7 +94,17 @@ def _register_exit_hooks(library: ctypes.CDLL) -> None:
     wrap_exit("_exit", lambda status: True)
     # The other exec functions call these two. After one has failed, the program continues with its clients.
     for name in ("execv", "execve"):
-        wrap_exit(name, lambda path, *_, **__: isinstance(path, int) or os.path.isfile(path) and os.access(path, os.X_OK))
+        wrap_exit(name, lambda path, *_, **__: isinstance(path, int) or _is_executable(path))
+
+
+def _is_executable(path: str) -> bool:
+    """Is false for a text file with no `#!` line, which exec refuses with ENOEXEC. A file can be executable and not readable."""
+    if not (os.path.isfile(path) and os.access(path, os.X_OK)):
+        return False
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        header = file.read(256)
+        return header.startswith(b"#!") or b"\0" in header
+    return True
 
 
 def is_forked() -> bool:

@@ -50,6 +50,12 @@ public final class RunScenario {
                 exitAfterCurrentThread();
                 throw new IllegalStateException("the scenario's failure");
             }
+            case "replace_handler_in_mid_stream" -> {
+                socket.getOutputStream().write(data, 0, 1000);
+                Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> failure.printStackTrace());
+                exitAfterCurrentThread();
+                throw new IllegalStateException("the scenario's failure");
+            }
             case "terminate_in_mid_stream" -> {
                 socket.getOutputStream().write(data);
                 sendTerminationSignal();

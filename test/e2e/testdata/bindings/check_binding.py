@@ -120,6 +120,15 @@ class BindingTest(unittest.TestCase):
             file.write(PAYLOAD)
         self.assertTrue(receiving.result() == PAYLOAD)
 
+    def test_unbuffered_file_writes_whole_memoryview_after_writable(self) -> None:
+        dialed, accepted = self.open_pair()
+        dialed.settimeout(None)
+        receiving = self.pool.submit(receive_all, accepted)
+        with dialed, dialed.makefile("wb", 0) as file:
+            self.assertTrue(file.writable())
+            file.write(memoryview(PAYLOAD))
+        self.assertTrue(receiving.result() == PAYLOAD)
+
     def test_shutdown_after_a_partial_sendall_is_no_eof(self) -> None:
         dialed, accepted = self.open_pair()
         dialed.settimeout(0.3)

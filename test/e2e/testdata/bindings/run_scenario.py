@@ -17,6 +17,7 @@ import random
 import signal
 import socket
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator
@@ -176,6 +177,16 @@ def close_before_exec() -> None:
             os.execvp("no-such-program", ["no-such-program"])
         connection.sendall(DATA)
     os.execvp("true", ["true"])
+
+
+def continue_after_exec_of_text_file() -> None:
+    with connect() as connection, tempfile.TemporaryDirectory() as directory:
+        connection.sendall(DATA[:100])
+        path = os.path.join(directory, "script")
+        os.close(os.open(path, os.O_CREAT, 0o700))
+        with contextlib.suppress(OSError):
+            os.execv(path, [path])
+        connection.sendall(DATA[100:])
 
 
 def close_before_interrupt() -> None:
@@ -359,6 +370,59 @@ def delete_local_file() -> None:
     file.write(DATA.decode())
     del file
     os._exit(0)
+
+
+def write_records(file: Any, end: Callable[[], object] = list) -> None:
+    """Writes to its caller's file, as json.dump does."""
+    file.write(DATA.decode())
+    end()
+
+
+def delete_file_after_write_by_callee() -> None:
+    file = open_output()
+    write_records(file)
+    del file
+    os._exit(0)
+
+
+def pass_temporary_file_to_callee() -> None:
+    write_records(open_output())
+    os._exit(0)
+
+
+def pass_temporary_file_to_thread() -> None:
+    threading.Thread(target=write_records, args=(open_output(),)).start()
+
+
+def suppress_exception_of_callee_with_temporary_file() -> None:
+    with contextlib.suppress(ZeroDivisionError):
+        write_records(open_output(), lambda: 1 / 0)
+
+
+def catch_exception_of_callee_with_temporary_file() -> None:
+    try:
+        write_records(open_output(), lambda: 1 / 0)
+    except ZeroDivisionError as error:
+        KEPT.append(str(error))
+
+
+def crash_in_pool_with_local_file() -> None:
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(write_to_local_file, end=lambda: 1 / 0)
+
+
+def raise_in_builtin_with_temporary_file() -> None:
+    open_output().writelines(record.decode() for record in [*RECORDS[:100], b"\xff"])
+
+
+def raise_after_late_write_to_text_buffer() -> None:
+    with open_client() as client:
+        with connect(client) as connection:
+            KEPT.append(connection.makefile("w"))
+            connection.sendall(DATA[:-100])
+        KEPT[0].buffer.write(DATA[-100:])
+        KEPT[0].flush()
+        raise AlarmError
 
 
 def exit_with_local_file() -> None:
