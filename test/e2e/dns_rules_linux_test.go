@@ -204,6 +204,8 @@ func TestStrictReversePathFilterAdmitsRepliesOfPolicyRoute(t *testing.T) {
 	waitForAnswer(t, server, "wms.corp.example.", "198.1")
 	waitForAnswerOnBothProtocols(t, server, "192.0.2.81")
 	waitForAnswerOnBothProtocols(t, route{s.laptop, "", "10.99.9.9"}, publicAddress)
+	s.laptop.require("ip rule | grep ^32765; ip route replace default via 10.99.1.1 table 100")
+	waitUntil(t, convergenceTimeout, "the rule for the former link is deleted", func() error { return s.laptop.checkOutput("! ip rule | grep ^32765", "") })
 	tunnel.Stop()
 	s.removeTunnel()
 	if remaining := s.laptop.require("ip rule"); remaining != original {

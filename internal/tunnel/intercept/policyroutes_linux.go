@@ -46,7 +46,7 @@ func reconcilePolicyRules(isNeeded bool) (err error) {
 		foreign, mirrored := listPolicyTables(family)
 		rules, _ := netlink.RuleList(family)
 		for _, rule := range rules {
-			if isReversePathRule(rule) && (!isNeeded || !slices.Contains(foreign, rule.Table)) {
+			if isReversePathRule(rule) && (!isNeeded || !slices.Contains(foreign, rule.Table) || !leadsToSourceLink(rule)) {
 				err = cmp.Or(err, ignoreErrno(netlink.RuleDel(&rule), unix.ENOENT))
 			}
 		}
@@ -92,6 +92,26 @@ func (r *systemDNS) keepClientRoute(server nameServer, client queryOrigin) nameS
 
 func isReversePathRule(rule netlink.Rule) bool {
 	return rule.Priority == reversePathPriority && rule.Mark == 0 && dereference(rule.Mask) == forwardedQueryMark
+}
+
+// leadsToSourceLink reports whether the table of a rule of admitReplies still has a route on the link with its source address.
+// Otherwise the rule makes the filter drop the replies to the machine's own queries from that address.
+func leadsToSourceLink(rule netlink.Rule) bool {
+	addresses, _ := netlink.AddrList(nil, netlink.FAMILY_V4)
+	index := slices.IndexFunc(addresses, func(local netlink.Addr) bool { return rule.Src != nil && local.IP.Equal(rule.Src.IP) })
+	if index < 0 {
+		return false
+	}
+	routes, _ := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Table: rule.Table}, netlink.RT_FILTER_TABLE)
+	isOnLink := func(hop *netlink.NexthopInfo) bool { return hop.LinkIndex == addresses[index].LinkIndex }
+	return slices.ContainsFunc(routes, func(route netlink.Route) bool {
+		hasDestination := rule.Dst == nil && isDefaultRoute(route) || rule.Dst.String() == route.Dst.String()
+		return hasDestination && slices.ContainsFunc(append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: route.LinkIndex}), isOnLink)
+	})
+}
+
+func isDefaultRoute(route netlink.Route) bool {
+	return route.Dst == nil || route.Dst.String() == "0.0.0.0/0"
 }
 
 // admitReplies lets server's replies pass a strict reverse path filter on its link. The filter knows nothing of the socket that is
