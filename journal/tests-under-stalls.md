@@ -16,16 +16,15 @@
 | Test | Fault | Now |
 |---|---|---|
 | `TestWorkersAgreeWithoutCoordination` | Its start time left 15 s to set up 14 processes. That is no limit of the product, and the package's other tests allow 2 minutes. | One minute |
-| `TestRun`, and the test above | They are meant to hold on any machine, but P2 includes the refusal within 1 s. One took 1,067 ms while the generator lagged by up to 230 ms. | A run in which only that rule fails, beside a lag of 100 ms or more, is inconclusive. One of three runs must pass P2 in full. |
-| `TestMinorityServesAndRefusesWrites` | It passed 12 runs with pauses of up to 400 ms, but a longer stall during any of its 18 refusals would fail it. | A late refusal is measured again, twice at most, if the probe saw a stall during that command. |
+| `TestRun`, and the test above | They are meant to hold on any machine, but P2 includes the refusal within 1 s. One took 1,067 ms while the generator lagged by up to 230 ms. | A run in which only that rule fails is inconclusive if, during each late read, the generator lagged by at least 100 ms and by about the excess. One of three runs must pass P2 in full. |
+| `TestMinorityServesAndRefusesWrites` | It passed 12 runs with pauses of up to 400 ms, but a longer stall during any of its 18 refusals would fail it. | The time for which the probe stalled during the command does not count, as in `TestPromises`. |
 | `TestSurvivorThatMissedARevocationIssuesSessions` | It took a peer's index as proof of a new status, but an `Applied` message raises that too. In 2 of 200 runs the survivor stopped before the requester had its next keys. | It restarts the survivor, and waits for what only a status reports. 400 runs passed. |
 | `TestProxyServesOnlyNeighborsAndReachesOnlyMembers` | Its router could have a beacon before its list of neighbors. 3 of 320 runs failed. | It first waits until the router admits its neighbor. 320 runs passed. |
 | Every user of `testcluster.RetryTransient` | A login that sat in its queue through a pause got `OVERLOADED`, as it should, and failed the test's set-up. | That code is repeated like the others of a busy machine. |
 
 Repeating only the newest tests, 6 to 36 times each, found the fault of the revocation test and [a race in the product](bugs/udp-port-claim-overwrote-merged-lease.md). One pass over all tests had shown neither.
 
-No limit of the product is relaxed: a pass still needs a measurement within it. Subtracting the stall from the measurement was rejected for that reason.
-The price is that a rare late refusal of the product's own goes unnoticed if a stall coincides with it.
+At first any stall of 100 ms let these tests measure a late refusal again. Two testers (models) found that weaker, since a short stall excused any lateness. A stall now excuses only about its own length.
 
 ## Tests that v0.5.0 removed
 

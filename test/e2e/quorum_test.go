@@ -10,22 +10,12 @@ import (
 // refusalLimit includes the start of the process and its TLS handshakes.
 const refusalLimit = time.Second
 
-// requireNoQuorum requires a refusal within refusalLimit. A late one proves nothing if the machine stalled during the command, which is then measured again.
+// requireNoQuorum requires a refusal within refusalLimit, not counting the time in which the machine stalled.
 func (r commandResult) requireNoQuorum() {
 	r.t.Helper()
-	const maxAttemptCount = 3
-	for attemptCount := 1; ; attemptCount++ {
-		hasStalled := hasStalledSince(r.startedAt)
-		if r.requireExit(exitNoQuorum).requireOutput("NO_QUORUM"); r.Duration < refusalLimit {
-			return
-		}
-		message := fmt.Sprintf("holdfast %v: refused after %s with has_stalled=%t, expected under %s", r.arguments, r.Duration, hasStalled, refusalLimit)
-		if !hasStalled || attemptCount == maxAttemptCount {
-			r.t.Error(message)
-			return
-		}
-		r.t.Log(message)
-		r = runHoldfast(r.t, r.arguments...)
+	r.requireExit(exitNoQuorum).requireOutput("NO_QUORUM")
+	if stalled := measureStalls(r.startedAt, r.startedAt.Add(r.Duration)); r.Duration-stalled >= refusalLimit {
+		r.t.Errorf("holdfast %v: refused after %s with stall_duration=%s, expected under %s", r.arguments, r.Duration, stalled, refusalLimit)
 	}
 }
 

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -83,13 +84,23 @@ func verifySmallFire(t *testing.T, directory string, exitCode int) error {
 	isOnlyLate := reads.Status == check.Fail && !slices.ContainsFunc(reads.Rules, func(rule *check.Rule) bool {
 		return rule.Status == check.Fail && !strings.HasSuffix(rule.Name, "answered within 1 s")
 	})
-	if isOnlyLate && slices.ContainsFunc(recorded.Connects, func(c history.Connect) bool { return c.Lag >= minStallDuration }) {
-		return fmt.Errorf("a read was refused late, and the generator stalled for at least %s", minStallDuration)
+	if isOnlyLate && !slices.ContainsFunc(recorded.Reads, func(read history.Read) bool { return isLateWithoutStall(read, recorded.Connects) }) {
+		return errors.New("a read was refused late, during a stall of the generator that explains it")
 	}
 	if reads.Status != check.Pass {
 		t.Errorf("P2 = %s, expected pass", reads.Status)
 	}
 	return nil
+}
+
+// isLateWithoutStall reports whether read was refused late, by more than the lag of any of connects during it explains.
+// Connects start about minStallDuration apart, so a lag may miss that much of its stall.
+func isLateWithoutStall(read history.Read, connects []history.Connect) bool {
+	excess := read.End - read.Start - check.RefusalLimit
+	return read.Linearizable && read.Code != 0 && excess > 0 && !slices.ContainsFunc(connects, func(c history.Connect) bool {
+		overlap := min(read.End, c.Start+c.Lag) - max(read.Start, c.Start)
+		return overlap >= max(minStallDuration, excess-minStallDuration)
+	})
 }
 
 func TestRun(t *testing.T) { testcluster.RunUntilConclusive(t, runSmallFire) }
