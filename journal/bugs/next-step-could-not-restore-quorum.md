@@ -15,3 +15,9 @@
 **Not covered:** A controller without quorum writes nothing, so the advised host of a recovery can turn out to have a full disk. The error says so, and the next line names another.
 
 **Tests:** `TestSeedsThatFollowTheAdvice`, whose seeds 1 to 2,000 pass, `TestStandbyAdvisesTheRepairOfTheLinkBetweenTheVoters` and `TestDescribeVotersNamesThePresentVotersUntilEachRegionHasOne`.
+
+## That fix advised steps that lost writes
+
+A tester (a model) followed `Next` on real processes. It said to empty the disks of voters that had rejoined, and to recover without controllers that had been added later.
+Both took "no member in the survivor's log" for "holds no log", but without quorum that log may be old. `Next` now counts every unreachable controller as a possible holder of writes,
+and advises an empty directory only for one that stops as fenced. The test is `TestRestoreQuorumNamesAStepThatCanWork`.

@@ -147,19 +147,22 @@ func (c census) listControllersToStart() []*apiv1.MemberStatus {
 	case len(c.working)+len(c.stalled) < c.voterCount-1:
 		return c.down
 	}
-	return voters
+	return slices.DeleteFunc(slices.Clone(c.down), (*apiv1.MemberStatus).GetStandby)
 }
 
-// isOutsideRaft reports whether member has not joined the cluster epoch, and so holds none of its log.
+// isOutsideRaft reports whether the reporting controller's log lacks member. Without quorum that log may be old,
+// so member may have joined since, and may hold acknowledged writes.
 func isOutsideRaft(member *apiv1.MemberStatus) bool { return !member.Voter && !member.Standby }
 
-// formatStarts names members for the advice to start them. The old data of one that a recovery excluded would stop it again.
+// FencedRemark follows the advice to start controllers after a recovery. Only their start shows whether their data is of an earlier cluster epoch.
+const FencedRemark = " (keep their data: only one that then stops as fenced needs an empty data directory)"
+
+// formatStarts names members for the advice to start them.
 func (c census) formatStarts(members []*apiv1.MemberStatus) string {
-	outsiders := slices.DeleteFunc(slices.Clone(members), func(member *apiv1.MemberStatus) bool { return !isOutsideRaft(member) })
-	if !c.hasRecovered || len(outsiders) == 0 {
-		return joinNames(members)
+	if c.hasRecovered && slices.ContainsFunc(members, isOutsideRaft) {
+		return joinNames(members) + FencedRemark
 	}
-	return fmt.Sprintf("%s (%s with an empty data directory, if a recovery excluded them)", joinNames(members), joinNames(outsiders))
+	return joinNames(members)
 }
 
 func (c census) adviseTrust(missingCount int) string {
@@ -181,8 +184,8 @@ func (c census) adviseTrust(missingCount int) string {
 
 func (c census) adviseSecondDisk() string {
 	step := "Repair what the warnings name"
-	if len(c.down) > 0 {
-		step = fmt.Sprintf("Start one of %s, restore the network to it, or repair what the warnings name", c.formatStarts(c.down))
+	if standbys := slices.DeleteFunc(slices.Clone(c.down), isOutsideRaft); len(standbys) > 0 {
+		step = fmt.Sprintf("Start one of %s, restore the network to it, or repair what the warnings name", joinNames(standbys))
 	}
 	return "The only voter needs a second disk for each write. " + step + ": that loses nothing." + c.adviseRecovery()
 }
@@ -197,15 +200,12 @@ func (c census) adviseDiskRepair() string {
 
 func (c census) adviseMinority() string {
 	voters := c.listControllersToStart()
-	logHolders := slices.DeleteFunc(slices.Clone(c.down), isOutsideRaft)
 	switch {
 	case len(c.down) == 0:
 		return "Too many controllers have lost their disks for an election." + c.formatRecovery(" Run")
-	case len(logHolders) == 0:
-		return "Too many voters have lost their disks for an election." + c.formatRecovery(" Make sure that "+joinNames(c.down)+" stay off, and run")
 	case len(voters) == 0:
-		return fmt.Sprintf("Too many voters have lost their disks for an election, so a recovery is needed. First start %s, whose logs may hold later writes.",
-			joinNames(logHolders)) + c.adviseRecovery()
+		return fmt.Sprintf("Too many voters have lost their disks for an election, so a recovery may be needed. First start %s, whose logs may hold later writes.",
+			c.formatStarts(c.down)) + c.adviseRecovery()
 	}
 	step := fmt.Sprintf("Start %s, or restore the network to them: that loses nothing.", c.formatStarts(voters))
 	if len(voters) > 1 {

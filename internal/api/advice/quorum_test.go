@@ -19,6 +19,8 @@ func buildStatus(states string) *apiv1.ClusterStatus {
 		switch state {
 		case "standby", "down-standby":
 			member.Voter, member.Standby, member.Reachable = false, true, state == "standby"
+		case "down-outsider":
+			member.Voter, member.Reachable, status.ClusterEpoch = false, false, 1
 		case "exposed-copy":
 			member.Voter, member.HasLostVote, member.HasOldMembership = false, true, true
 		case "restarted", "copy":
@@ -65,6 +67,11 @@ func TestRestoreQuorumNamesAStepThatCanWork(t *testing.T) {
 		{"down-standby full up", nil, []string{"Free space on the disk of c2"}, "start c1"},
 		{"down-standby down standby up down", nil, []string{"Start c1, c2, c5,"}, "election"},
 		{"sole down-standby down-standby", nil, []string{"second disk", "c2, c3 stay off", "--survivors c1 "}, "election"},
+		{"down down-outsider down-outsider down restarted", nil, []string{"Start c1, c2, c3, c4 (keep their data"}, "with an empty"},
+		{"empty standby standby down-outsider", nil, []string{"First start c4"}, "Make sure"},
+		{"empty empty up down-outsider down-outsider", nil, []string{"First start c4, c5"}, "Make sure"},
+		{"down up down-outsider", nil, []string{"Start c1, c3"}, "with an empty"},
+		{"sole down-standby down-outsider", nil, []string{"Start one of c2, restore"}, "election"},
 		{"restarted starting starting restarted down", nil, []string{"Start c5", "3 of these"}, "recover"},
 		{"starting starting up", nil, []string{"verifying their disks"}, "trust-disk"},
 		{"exposed-copy down down up up", nil, []string{"--data-dir /data/c4 --survivors c1,c4,c5"}, "election"},

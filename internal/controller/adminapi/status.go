@@ -75,7 +75,7 @@ func adviseRepair(status *apiv1.ClusterStatus) string {
 	case len(lost) > 0:
 		restart := "Start them again"
 		if status.ClusterEpoch > 0 {
-			restart += " (with an empty data directory, if a recovery excluded them)"
+			restart += advice.FencedRemark
 		}
 		removeCommand := advice.FormatCommand("cluster remove %s", lost[0])
 		if status.VoterPlacement == apiv1.Placement_PLACEMENT_PER_REGION {
