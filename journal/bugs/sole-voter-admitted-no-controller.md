@@ -21,6 +21,14 @@ So the voter also marks its disk after 5 s without a second one, and a marked di
 
 **Cost:** A voter that stops over 5 s after its last standby needs `trust-disk` while an excluded controller is down. The 5 s spare an orderly shutdown, and a copy of disk and credentials from that time is not detected without a router.
 
-**Tests:** `TestJoiningControllerIsTheSecondDiskOfASoleVoter`, `TestCopyOfASoleVoterWaitsForAControllerThatJoinedWithoutItsStandbys`, `TestSoleVoterThatRestartsDuringARejoinCommitsNothingAlone`, `TestSoleVoterAnswersInTimeBesideOneWayLinks`. Seeds 1 to 2,700 of `TestSeedsWithASoleVoter` pass.
+**Tests:** `TestEmptiedStandbyIsTheSecondDiskOfASoleVoter`, `TestSoleVoterThatRestartsDuringARejoinCommitsNothingAlone`, `TestSoleVoterAnswersInTimeBesideOneWayLinks`. Seeds 1 to 2,700 of `TestSeedsWithASoleVoter` pass.
 
 **A lead that needs no fix:** A copy of a sole voter's disk and credentials can elect beside a removed standby that holds its own deletion uncommitted. The last standby can be removed only to leave a cluster of one, and such a copy of that cluster is a documented limit.
+
+## The fix of the first symptom lost a write, and is withdrawn
+
+A tester (a model) copied the voter's disk and credentials after an orderly stop. An excluded controller then joined and stored a write. The copy had no mark, so it led beside the old standbys without that write.
+No mark can cover a copy from before the loss of the standbys. A refusal is better than a loss, so only a standby that has lost its disk is now the second disk, and the mark and its cost are gone.
+A start during the replacement of a standby's Raft ID waits for every controller. The first symptom is open again.
+
+**Tests:** `TestCopyOfASoleVoterLosesNoWriteOfAJoiningController`, `TestKnownIssueSoleVoterWithoutStandbysAdmitsNoController`.

@@ -220,7 +220,6 @@ func (c *Core) Tick() {
 	c.observeMajority()
 	c.requestLogCopy()
 	c.checkSoleVoterLog()
-	c.recordLackOfSecondDisk()
 	c.tickTime()
 	c.checkMissedTime()
 	c.confirmMissedTime()

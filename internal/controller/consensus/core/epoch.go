@@ -97,7 +97,7 @@ func (c *Core) observeEpoch(epoch *wirev1.ClusterEpoch) {
 func (c *Core) enterEpoch(epoch *wirev1.ClusterEpoch, raftID uint64, base position, membership *peerv1.Membership) {
 	c.disk.metadata.Epoch, c.disk.metadata.RaftId = epoch, raftID
 	c.disk.metadata.DivergedIds = nil
-	c.disk.metadata.ReplacedRaftId, c.disk.metadata.LackedSecondDisk = 0, false
+	c.disk.metadata.ReplacedRaftId = 0
 	c.joinToken, c.catchUp.retryAt, c.nextStatusAt = c.drawNonce(), c.now, c.now
 	c.replaceLog(base, membership)
 	for _, peer := range c.peers {

@@ -40,8 +40,6 @@ type electionState struct {
 	hasYielded bool
 	// ownAppend is the leader's last MsgAppResp to itself, until Raft has had all of it.
 	ownAppend *raftpb.Message
-	// secondDiskAt is the last uptime at which this member was no sole voter that leads and lacks a second disk.
-	secondDiskAt time.Duration
 }
 
 // getController returns the controller that holds or held raftID.

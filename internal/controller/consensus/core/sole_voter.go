@@ -4,7 +4,8 @@ package core
 // A sole voter therefore passes Raft its own acknowledgement of an entry only after that of a learner.
 //
 // Raft sends nothing to a controller that asks for a Raft ID, and assigning one takes a commit. So without a learner, the voter passes
-// such a controller its durable entries as committed ones, which only the loss of its own disk could undo, and counts that copy.
+// a standby that has lost its disk its durable entries as committed ones, which only the loss of its own disk could undo, and counts that copy.
+// No other controller gets them, because an old copy of the voter's disk would not wait for it.
 
 import (
 	"slices"
@@ -67,10 +68,15 @@ func (c *Core) isJoining(p *peer) bool {
 	return c.isReachable(p) && p.status.JoinToken != 0 && findController(c.served.Controllers, p.id) != nil
 }
 
+// isRejoining reports whether p asks for a Raft ID in place of one that it has lost.
+func (c *Core) isRejoining(p *peer) bool {
+	return c.isJoining(p) && (c.findMember(p.id) != nil || c.isReplacingRaftID() && getController(c.disk.metadata.ReplacedRaftId) == p.id)
+}
+
 // sendUncommittedEntries follows each Status of receiver, which shows how much it has stored.
 func (c *Core) sendUncommittedEntries(receiver *peer) {
 	own := c.election.ownAppend
-	if own == nil || !c.isJoining(receiver) || receiver.index < c.log.scheduled.index || receiver.index >= own.GetIndex() {
+	if own == nil || !c.isRejoining(receiver) || receiver.index < c.log.scheduled.index || receiver.index >= own.GetIndex() {
 		return
 	}
 	if own.GetTerm() != c.getTerm() || !c.leadsAsSoleVoter() || !c.lacksSecondDisk() || c.hasUnrecordedGrowth() {
@@ -99,19 +105,6 @@ func (c *Core) findSecondDiskIndex() (index uint64) {
 		}
 	})
 	return index
-}
-
-// recordLackOfSecondDisk runs at each tick, and maintains Metadata.LackedSecondDisk. The delay spares an orderly shutdown of all members.
-func (c *Core) recordLackOfSecondDisk() {
-	metadata, isLacking := c.disk.metadata, c.leadsAsSoleVoter() && c.lacksSecondDisk()
-	if !isLacking {
-		c.election.secondDiskAt = c.uptime
-	}
-	isOverdue := c.uptime-c.election.secondDiskAt >= voterFailureTimeout
-	if !metadata.LackedSecondDisk && isOverdue || metadata.LackedSecondDisk && !isLacking && c.hasQuorum() {
-		metadata.LackedSecondDisk = isOverdue
-		c.markMetadataDirty()
-	}
 }
 
 // acknowledgeOwnAppend passes Raft as much of electionState.ownAppend as may commit.

@@ -148,12 +148,12 @@ func (c *Core) isMembershipConfirmed() bool {
 }
 
 // hasUnconfirmedSecondDisk reports whether a sole voter may have committed with a controller that is no member here:
-// the log adds a learner, or this disk is from a time at which the voter would have admitted any.
+// the log adds a learner, or a standby that has lost its disk has no new Raft ID yet.
 func (c *Core) hasUnconfirmedSecondDisk() bool {
 	addsMember := func(membership *peerv1.Membership) bool {
 		return membership.NextGeneration > c.log.membership.NextGeneration
 	}
-	return c.countVoters(isAnyMember) == 1 && (c.disk.metadata.LackedSecondDisk || slices.ContainsFunc(c.listLoggedMemberships(), addsMember))
+	return c.countVoters(isAnyMember) == 1 && (c.isReplacingRaftID() || slices.ContainsFunc(c.listLoggedMemberships(), addsMember))
 }
 
 func (c *Core) countPossibleVoters(matches func(*peer) bool) int {

@@ -642,9 +642,6 @@ type Metadata struct {
 	SuspectedLostTimeNs int64 `protobuf:"varint,82,opt,name=suspected_lost_time_ns,json=suspectedLostTimeNs,proto3" json:"suspected_lost_time_ns,omitempty"`
 	// Whether key_revocation stops the controller only while it can commit. That of a cold start stops it in any case.
 	IsKeyRevocationPostponable bool `protobuf:"varint,83,opt,name=is_key_revocation_postponable,json=isKeyRevocationPostponable,proto3" json:"is_key_revocation_postponable,omitempty"`
-	// Whether the controller was the only voter, and had lacked a second disk for seconds. A copy of this disk may then precede
-	// a change of members that no other member has stored.
-	LackedSecondDisk bool `protobuf:"varint,84,opt,name=lacked_second_disk,json=lackedSecondDisk,proto3" json:"lacked_second_disk,omitempty"`
 	// The last Raft ID whose removal this controller has proposed in this cluster epoch because its holder asked for another, or 0.
 	ReplacedRaftId uint64 `protobuf:"varint,85,opt,name=replaced_raft_id,json=replacedRaftId,proto3" json:"replaced_raft_id,omitempty"`
 	// The last Status.next_signing_keys of each peer.
@@ -791,13 +788,6 @@ func (x *Metadata) GetSuspectedLostTimeNs() int64 {
 func (x *Metadata) GetIsKeyRevocationPostponable() bool {
 	if x != nil {
 		return x.IsKeyRevocationPostponable
-	}
-	return false
-}
-
-func (x *Metadata) GetLackedSecondDisk() bool {
-	if x != nil {
-		return x.LackedSecondDisk
 	}
 	return false
 }
@@ -1386,7 +1376,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xf5\x06\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xcd\x06\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1405,10 +1395,9 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x0ekey_revocation\x18P \x01(\x06R\rkeyRevocation\x12)\n" +
 	"\x11time_step_back_ns\x18Q \x01(\x03R\x0etimeStepBackNs\x123\n" +
 	"\x16suspected_lost_time_ns\x18R \x01(\x03R\x13suspectedLostTimeNs\x12A\n" +
-	"\x1dis_key_revocation_postponable\x18S \x01(\bR\x1aisKeyRevocationPostponable\x12,\n" +
-	"\x12lacked_second_disk\x18T \x01(\bR\x10lackedSecondDisk\x12(\n" +
+	"\x1dis_key_revocation_postponable\x18S \x01(\bR\x1aisKeyRevocationPostponable\x12(\n" +
 	"\x10replaced_raft_id\x18U \x01(\x04R\x0ereplacedRaftId\x12M\n" +
-	"\x11next_signing_keys\x18V \x03(\v2!.holdfast.peer.v1.NextSigningKeysR\x0fnextSigningKeysJ\x04\b\x1e\x10\x1f\"y\n" +
+	"\x11next_signing_keys\x18V \x03(\v2!.holdfast.peer.v1.NextSigningKeysR\x0fnextSigningKeysJ\x04\bT\x10UJ\x04\b\x1e\x10\x1f\"y\n" +
 	"\x0fNextSigningKeys\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12 \n" +
 	"\ffirst_key_id\x18\x02 \x01(\rR\n" +

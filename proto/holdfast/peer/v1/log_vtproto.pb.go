@@ -215,7 +215,6 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.TimeStepBackNs = m.TimeStepBackNs
 	r.SuspectedLostTimeNs = m.SuspectedLostTimeNs
 	r.IsKeyRevocationPostponable = m.IsKeyRevocationPostponable
-	r.LackedSecondDisk = m.LackedSecondDisk
 	r.ReplacedRaftId = m.ReplacedRaftId
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
@@ -789,9 +788,6 @@ func (this *Metadata) EqualVT(that *Metadata) bool {
 		return false
 	}
 	if this.IsKeyRevocationPostponable != that.IsKeyRevocationPostponable {
-		return false
-	}
-	if this.LackedSecondDisk != that.LackedSecondDisk {
 		return false
 	}
 	if this.ReplacedRaftId != that.ReplacedRaftId {
@@ -1611,18 +1607,6 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xa8
-	}
-	if m.LackedSecondDisk {
-		i--
-		if m.LackedSecondDisk {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xa0
 	}
 	if m.IsKeyRevocationPostponable {
 		i--
@@ -2521,9 +2505,6 @@ func (m *Metadata) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectedLostTimeNs))
 	}
 	if m.IsKeyRevocationPostponable {
-		n += 3
-	}
-	if m.LackedSecondDisk {
 		n += 3
 	}
 	if m.ReplacedRaftId != 0 {
@@ -4431,26 +4412,6 @@ func (m *Metadata) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsKeyRevocationPostponable = bool(v != 0)
-		case 84:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LackedSecondDisk", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LackedSecondDisk = bool(v != 0)
 		case 85:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedRaftId", wireType)
