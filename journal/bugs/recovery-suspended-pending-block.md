@@ -11,3 +11,8 @@
 **Rejected, by reading:** Forgetting the ended blocks leaves a gap until a controller sends its list again. Enforcing all of them would reset the streams of a device whose unblock the router knows.
 
 **Test:** `TestNewClusterEpochJudgesACommittedBlockAgain`.
+
+## That fix reset the streams of a replacement
+
+A tester (a model) deleted a blocked identity, enrolled its name again, and forced a recovery. The reopened block matched the replacement by name before any controller had judged it.
+It now covers only its earlier identities that are still denied, until a controller calls it pending. The test is `TestReopenedBlockCoversANamesakeOnlyAfterItsJudgment`.

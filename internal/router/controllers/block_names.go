@@ -18,7 +18,7 @@ type connectedIdentity struct {
 func (b *block) coversName(identity ids.Identity, name string) bool {
 	relayed := b.relayed
 	isPerson := relayed.PersonName != "" && strings.HasPrefix(name+"+", relayed.PersonName+"+")
-	return uint32(identity) > relayed.LastIdentityId && (name == relayed.Name || isPerson) && !slices.Contains(b.identities, identity)
+	return !b.isReopened && uint32(identity) > relayed.LastIdentityId && (name == relayed.Name || isPerson) && !slices.Contains(b.identities, identity)
 }
 
 // AddIdentity records a device's connection until RemoveIdentity. name is not empty.

@@ -45,6 +45,8 @@ type block struct {
 	pendingIndex uint64
 	// isEnforced is false while a controller that knows more has yet to judge the block.
 	isEnforced bool
+	// isReopened is true from reopenBlocks until a controller calls the block pending. Meanwhile it covers no identity by name.
+	isReopened bool
 }
 
 // IsBlocked reports whether a pending block denies identity everything.
@@ -69,6 +71,7 @@ func (p *Pool) learnBlocks(now clock.Instant, source *Session, list *wirev1.Bloc
 			continue
 		}
 		added := &block{relayed: relayed, pendingIndex: list.Index}
+		p.findCoveredIdentities(added)
 		if p.addBlock(added); source.isYoungerThan(currentAge) {
 			p.enforceBlock(now, added)
 		}
@@ -77,7 +80,6 @@ func (p *Pool) learnBlocks(now clock.Instant, source *Session, list *wirev1.Bloc
 }
 
 func (p *Pool) addBlock(added *block) {
-	p.findCoveredIdentities(added)
 	p.blocks.Set(string(added.relayed.SignedBlock), added)
 	for _, session := range p.sessions {
 		session.offeredIndex = 0
@@ -187,6 +189,7 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 		case !isPending[key]:
 			p.endBlock(now, pending, proofs[newEndedBlock(pending.relayed).digest])
 		default:
+			p.confirmReopenedBlock(now, pending)
 			if pending.pendingIndex = max(pending.pendingIndex, verdict.Index); judge.isYoungerThan(currentAge) || !p.hasBetterJudge(pending) {
 				p.enforceBlock(now, pending)
 			}
@@ -218,17 +221,20 @@ func (p *Pool) endBlock(now clock.Instant, ended *block, proof []byte) {
 }
 
 // reopenBlocks follows a new cluster epoch, whose history may lack the commit of a block. It must precede that epoch's feed.
-// Each ended block whose identity is still denied is enforced again, until a controller of that epoch has judged it.
+// Each ended block is enforced again on those of its identities that are still denied, until a controller of that epoch has judged it.
 func (p *Pool) reopenBlocks(now clock.Instant) {
 	var reopened []*block
 	for _, outcome := range p.endedBlocks.All() {
 		ended := outcome.unlifted
-		isDenied := func(identity ids.Identity) bool {
-			_, isDenied := p.FindDenial(Access{Party: Party{Identity: identity}}, ended.pendingIndex)
-			return isDenied
+		if ended == nil {
+			continue
 		}
-		if ended != nil && slices.ContainsFunc(ended.identities, isDenied) {
-			reopened = append(reopened, &block{relayed: ended.relayed, pendingIndex: ended.pendingIndex})
+		denied := slices.DeleteFunc(slices.Clone(ended.identities), func(identity ids.Identity) bool {
+			_, isDenied := p.FindDenial(Access{Party: Party{Identity: identity}}, ended.pendingIndex)
+			return !isDenied
+		})
+		if len(denied) > 0 {
+			reopened = append(reopened, &block{relayed: ended.relayed, identities: denied, pendingIndex: ended.pendingIndex, isReopened: true})
 		}
 	}
 	slices.SortFunc(reopened, func(a, b *block) int { return bytes.Compare(a.relayed.SignedBlock, b.relayed.SignedBlock) })
@@ -236,5 +242,21 @@ func (p *Pool) reopenBlocks(now clock.Instant) {
 		p.endedBlocks.Remove(newEndedBlock(pending.relayed))
 		p.addBlock(pending)
 		p.enforceBlock(now, pending)
+	}
+}
+
+// confirmReopenedBlock extends a reopened block, which a controller has called pending, to every identity that it covers.
+func (p *Pool) confirmReopenedBlock(now clock.Instant, pending *block) {
+	if !pending.isReopened {
+		return
+	}
+	pending.isReopened = false
+	covered := &block{relayed: pending.relayed}
+	p.findCoveredIdentities(covered)
+	for _, identity := range covered.identities {
+		if !slices.Contains(pending.identities, identity) {
+			pending.identities = append(pending.identities, identity)
+			p.denyIdentity(now, identity)
+		}
 	}
 }
