@@ -155,7 +155,7 @@ func (a *application) newDeleteCommand() *cobra.Command {
 func (a *application) newResolveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "resolve REQUEST_ID", Short: "Learn the outcome of a write that ended with OUTCOME_UNKNOWN", Args: cobra.ExactArgs(1),
-		Long: "Learn the outcome of a write. If it has not applied, commit an abort so that it never does. Requires quorum.",
+		Long: "Learn the outcome of a write. If it has not applied, commit an abort, which only a forced recovery can undo. Requires quorum.",
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			aliases := manifest.FileAliases(api.GetFileAliases(arguments[0]))
 			response, err := api.ResolveRequest(ctx, arguments[0])
@@ -169,10 +169,7 @@ func (a *application) newResolveCommand() *cobra.Command {
 				return apierror.New(apierror.OutcomeUnknown, "request_id=%s is now aborted, but whether it applied earlier is unknown: %s", arguments[0], response.UnknownReason)
 			}
 			return a.writeResult(output.SparseObject{response}, func(text *output.Text) {
-				lacksSecondRegion, refusal := response.RegionDurable != nil && !*response.RegionDurable, "Not applied, and never will be"
-				if lacksSecondRegion {
-					refusal = "Not applied, and only a forced recovery could still apply it"
-				}
+				const refusal = "Not applied, and only a forced recovery could still apply it"
 				switch {
 				case response.Applied:
 					text.WriteLine("Applied at index %d.", response.Index)
@@ -181,7 +178,7 @@ func (a *application) newResolveCommand() *cobra.Command {
 				default:
 					text.WriteLine("%s.", refusal)
 				}
-				if lacksSecondRegion {
+				if response.RegionDurable != nil && !*response.RegionDurable {
 					text.WriteLine(regionWarning)
 				}
 			})

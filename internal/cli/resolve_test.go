@@ -30,3 +30,12 @@ func TestEveryResolveNamesFileOfLargeWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestResolveNamesTheExceptionOfAForcedRecovery(t *testing.T) {
+	f := new(fakeController)
+	f.lastSource.Store(new("manifest.yaml"))
+	f.startServer(t)
+	if output, _ := f.runUntilOutput("Not applied", "resolve", "aborted"); !strings.Contains(output, "only a forced recovery could still apply it") {
+		t.Errorf("output = %q, expected the exception of a forced recovery", output)
+	}
+}

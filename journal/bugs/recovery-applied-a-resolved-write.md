@@ -11,3 +11,8 @@
 **Cost:** A rejected write takes as long as an accepted one.
 
 **Test:** `TestResolveReportsWhetherASecondRegionHasTheRefusal`.
+
+## A second region is not enough
+
+A tester (a model) let four controllers abort a write, and recovered on the cut-off leader, which applied it. A recovery may have any survivor, so `resolve` and the console now always name that exception.
+The write can still apply. `TestResolveNamesTheExceptionOfAForcedRecovery` checks the wording.

@@ -253,7 +253,7 @@ func (x *ResolveRequestRequest) GetAgeMs() int64 {
 
 type ResolveRequestResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If false, and unknown_reason is empty, the request changed nothing and never will.
+	// If false, and unknown_reason is empty, the request changed nothing, and only a forced recovery could still apply it.
 	Applied bool   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Index   uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// Why the request was rejected, if it reached the log.

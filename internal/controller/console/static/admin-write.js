@@ -41,8 +41,7 @@ export async function resolveRequest(requestID) {
   try {
     const { applied, regionDurable, unknownReason, error } = await fetchData("resolve", { requestId: requestID }, "POST");
     if (unknownReason) return { state: "unknown", requestID, error: { message: `it can no longer apply, but may have applied earlier: ${unknownReason}` } };
-    const outlook = regionDurable === false ? "only a forced recovery could still apply it" : "never will";
-    return applied ? { state: "applied", isRegionDurable: regionDurable } : { state: "refused", error: { message: error?.message ?? `the request did not apply, and ${outlook}` } };
+    return applied ? { state: "applied", isRegionDurable: regionDurable } : { state: "refused", error: { message: error?.message ?? "the request did not apply, and only a forced recovery could still apply it" } };
   } catch (error) {
     return { state: "unknown", requestID, error };
   }
