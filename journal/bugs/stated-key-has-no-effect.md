@@ -6,7 +6,8 @@
 
 **Cause.** The proposer makes the refusals of revision 4 early, but only a log of revision 4 clears `self_enrolled`. Clearing it earlier would make older controllers diverge.
 
-**Fix.** Until then a transaction that only states such keys and changes nothing is refused. The error says to put the key beside the policy, which works, or to repeat it after the upgrade.
-A manifest with any other object is accepted, so that a repeated `apply` goes on working.
+**Failed attempt.** A transaction that only stated such keys and changed nothing was refused. A tester (a model) showed that this also refused each repeat of a manifest that had applied, which looks the same. The refusal is withdrawn.
 
-**Test.** `TestKeyWithNoEffectIsRefusedBeforeRevision4`.
+**Open.** Put the key in the same `apply` as the policy, or repeat it after the upgrade.
+
+**Tests.** `TestRepeatedPutOfAStatedKeyIsAcceptedBeforeRevision4`, `TestKnownIssueStatedKeyHasNoEffectBeforeRevision4`.

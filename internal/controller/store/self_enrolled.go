@@ -17,8 +17,11 @@ import (
 func (e *edit) checkSelfEnrolledGains() error {
 	adopted := map[objectID]bool{}
 	for _, object := range e.transaction.Puts {
-		if kind := ObjectKind(object); e.isAdoption(object) {
-			adopted[objectID{kind, e.findKeyCreatedID(kind, ObjectName(object))}] = true
+		if len(object.GetIdentity().GetPublicKey())+len(object.GetRouter().GetPublicKey()) > 0 {
+			kind := ObjectKind(object)
+			if id := e.findKeyCreatedID(kind, ObjectName(object)); id != 0 {
+				adopted[objectID{kind, id}] = true
+			}
 		}
 	}
 	for _, object := range e.transaction.Puts {
