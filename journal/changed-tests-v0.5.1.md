@@ -67,14 +67,15 @@ The reasons are those of each change's author. A verdict is that of a tester (a 
 | `TestSuddenOverloadOfEgressesRefusesEveryDialInTime`, formerly `TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly` | Requires timely refusals. The product is unchanged. | [It no longer showed slow refusals](bugs/overload-still-open.md#a-later-measurement), only a rare one that also matches `OUTCOME_UNKNOWN`. | **Another predicate.** It adds a time bound, passes an error that matches both codes, and runs 5 seeds where 30 were searched. The known issue has lost its test. |
 | `TestClientLeavesIngressWithNoLinkForRouterWithNoController` | Requires that the client stays at router 1, and cuts that router's links. The bounds are the same. | Its setup required [a needless move](bugs/client-moved-to-standby-without-controller.md). | As strict |
 | `TestIdleStreamMovesToStandbyWithLinkThatIngressHasLost`, formerly an expected failure | Also cuts the standby's link to router 6. | The fix needs a route of the standby on the surviving path. The other case is `TestKnownIssueIdleStreamMissesStandbyWhoseRoutesAvoidItsPath`. | **Easier.** The original setup still fails with 3 of 6 seeds, and is in no test. The fix is partial. |
-| `TestBindingKnownIssueExitGivesEOFToUnfinishedStream` | Deleted. Its Python case is a scenario that requires all data. Of its two Java scenarios, `replace_handler_after_writes` expects a socket's EOF. | Python is fixed, and Java [only if a write follows the replacement](bugs/java-replaced-handler-hides-failure.md). | Stricter for Python. **Weaker for Java:** that scenario writes all data first, so no test shows the cut stream with EOF, which still happens. |
+| `TestBindingKnownIssueExitGivesEOFToUnfinishedStream` | Deleted. Its Python case is a scenario that requires all data. Of its two Java scenarios, `replace_handler_after_writes` expects a socket's EOF. | Python is fixed, and Java [only if a write follows the replacement](bugs/java-replaced-handler-hides-failure.md). | Stricter for Python. **Weaker for Java:** that scenario writes all data first, so no test showed the cut stream with EOF. `TestBindingKnownIssueExceptionGivesEOFToUnfinishedStream` now does, unchecked. |
 | `TestCoveredNamesStayPrivateAndOthersResolveThroughRandomFaults` | Gains a flush, a bound socket and a device with its own search domain. A sixth fault changes each seed's order. | Tests of fixes | As strict or stricter |
-| `TestMinorityServesAndRefusesWrites` | A refusal over 1 s is measured again, twice at most, if the machine stalled during that command. | [A stall proves nothing](tests-under-stalls.md). A pass still needs a refusal within 1 s. | **Slightly weaker,** say two testers. A stall of 100 ms excuses a late refusal of any length, and the repetition is not the first write after the loss. |
-| `TestRun`, `TestWorkersAgreeWithoutCoordination` | A run that fails only the refusal within 1 s, beside a generator's lag of 100 ms or more, is inconclusive. The workers have 60 s for their setup, not 15 s. | [Both failed under random pauses](tests-under-stalls.md). | **Weaker.** A lag of any connect excuses a late refusal of any length, even far from it in time. The 60 s are only setup. |
+| `TestMinorityServesAndRefusesWrites` | Subtracts from a refusal's time the machine's measured stall during that command. | [A stall proves nothing](tests-under-stalls.md). | Unchecked. Two testers found a first version, which repeated a late refusal, **slightly weaker**, and one proposed this one. |
+| `TestRun`, `TestWorkersAgreeWithoutCoordination` | A run that fails only the refusal within 1 s is inconclusive if each late read overlaps a generator's lag of about its excess or more. The workers have 60 s for their setup, not 15 s. | [Both failed under random pauses](tests-under-stalls.md). | Unchecked. A first version, in which any lag excused any late refusal, was **weaker**. The 60 s are only setup. |
 | The tests of `apiclient` with fake controllers | Run on a simulated clock and network, with no repetition or excuse. `TestRefusedReadDoesNotWaitForASilentController` allows 875 ms and `TestLinearizableRuntimeReadHasADeadline` 1 s, where both allowed 5 s. | [One depended on the machine's load](bugs/paused-client-asked-no-second-controller.md). Other packages cover real TCP. | As strict or stricter. They no longer count CPU time. |
 | `deploy/prometheus/alerts_test.yaml` | Expects the new summary of `HoldfastNoQuorum`. | The old one was false for a sole voter. | Unchecked |
 | `TestAddressableServiceHasOrdinaryDiagnosis` | One more case | Test of a fix | As strict or stricter |
 | The console's test of a verdict with 122 services | Expects "the configuration does not let the host serve", not "the host is down". | Its terminator is disabled, so the old verdict was false. | Unchecked |
+| `TestRollingUpgradeOfLaterTunnelKeepsDNS`, new in these fixes | No longer covers the cluster's address. | An earlier release can fail to reach a covered router on busy cores. | **Narrower:** it tries no upgrade with a covered router. |
 | `TestServersKeepNothingThatWasWithdrawn` | Its oracle has lost the exception `mayLoseMessages`. | [That bug](bugs/dropped-message-showed-removed-attribute.md) is fixed. | Unchecked |
 | `TestValidTokenDoesNotOutlastTheLease` | Its token is issued 5 minutes before the same expiry. The assertions are the same. | No controller issues a token with a lifetime of 24 minutes. | Unchecked |
 | `TestDownloadFillsLineDuringAndAfterLastingDelay` | Runs at three fixed phases of the drains. A fourth is `TestKnownIssueQueueOutlastsDelayThatEndsAtDrain`. `runVirtual` starts every test of `transport` at a fixed phase. | Its phase followed the real hour, and [8 of 64 phases miss its limits](bugs/lasting-delay-shrinks-window.md). That bug is open. | Unchecked |
@@ -86,10 +87,20 @@ A tester's script for `resolve` before a forced recovery was replaced by a copy 
 
 | Test | Verdict |
 |---|---|
-| `TestJoiningControllerIsTheSecondDiskOfASoleVoter`, `TestSoleVoterAnswersInTimeBesideOneWayLinks` | As strict or stricter |
+| `TestSoleVoterAnswersInTimeBesideOneWayLinks` | As strict or stricter |
 | `TestClientDoesNotMoveToStandbyWithoutController` | Stricter |
-| `TestStrictReversePathFilterAdmitsRepliesOfPolicyRoute`, `TestSearchOfMasqueradedDeviceGetsNoPublicAddress` | As strict or stricter |
+| `TestStrictReversePathFilterAdmitsRepliesOfPolicyRoute`, `TestSearchOfMasqueradedDeviceGetsNoPublicAddress` | Stricter. The first has since gained a step, which is unchecked. |
 | `TestLateAnswerDoesNotDelayLeavingSilentIngress` | Stricter |
+
+### Tests of fixes that were withdrawn
+
+None of these changes is checked.
+
+| Fix | Its tests |
+|---|---|
+| [A sole voter admits any controller](bugs/sole-voter-admitted-no-controller.md) | `TestKnownIssueSoleVoterWithoutStandbysAdmitsNoController` is back. The case of an emptied standby stays as `TestEmptiedStandbyIsTheSecondDiskOfASoleVoter`. `TestCopyOfASoleVoterLosesNoWriteOfAJoiningController` now takes its copy before the loss of the standbys. |
+| [Routers trust the permissions that v0.4.1 lists](bugs/upgrade-denies-permitted-clients.md) | Its two tests are deleted. `TestKnownIssueEditOfPreviousReleaseDeniesOtherClientsBesideAStaleSurvivor` is back unchanged. |
+| [A stated key with no effect is refused](bugs/stated-key-has-no-effect.md) | `TestKnownIssueStatedKeyHasNoEffectBeforeRevision4` replaces its test. |
 
 ### Changes of helpers only
 
@@ -97,7 +108,7 @@ A tester's script for `resolve` before a forced recovery was replaced by a copy 
 |---|---|---|
 | The data plane's simulation | Its controllers keep a presence table, and its routers are told that their timers are late, as real ones are. `hasUsablePath` counts a controller behind a neighbor in one new test. | As strict |
 | `TestClusterOfOneGrowsOnlyIfItCanRecordThat`, `TestLargeIPv4ReplyPassesLinkWithSmallerMTU` | Share their setup with a new test. | As strict |
-| `TestKnownIssueFlushedRulesetLetsBoundSocketSendInClear`, `fakeSystem` of `intercept` | A new skip message, and one more method | The message is as strict. `fakeSystem` is unchecked. |
+| `TestKnownIssueFlushedRulesetLetsBoundSocketSendInClear`, `fakeSystem` of `intercept` | A new skip message, and one more method | As strict |
 | `lineLoad.measure` of `transport` | Reads the line's delay under its mutex. | As strict |
 | `RetryTransient` of `testcluster` | Also repeats `OVERLOADED` in a setup, because a pause of 500 ms sheds a queued login. | Unchecked |
 | `TestRouterWithholdsAttributeThatNoControllerCanSign`, `TestRestartedHostKeepsPortClosed`, `TestLossSurvivesCrashBeforeFeedIsSaved` | Their setup moved into helpers. | Unchecked |
