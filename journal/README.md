@@ -213,7 +213,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Tests on a machine that stalls](tests-under-stalls.md)
 - [A second review of changed tests](test-reviews.md)
 - [Existing tests that changed for v0.5.1](changed-tests-v0.5.1.md)
-- [The state of v0.5.1's fixes](v0.5.1-first-fixes.md)
+- The state of v0.5.1's fixes: [first](v0.5.1-first-fixes.md), [second](v0.5.1-second-fixes.md)
 - [A review by reading, random input and fuzzing](code-review.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 

@@ -81,3 +81,55 @@ When a transit router and an egress failed together, streams stalled for up to 3
   So did those at 60 s with an access router's 1.5 s. A goroutine that holds the router's lock probably assists the collector. Fewer allocations and pointers for each circuit would shorten that.
 - All 11 refusals came from the busiest host.
 - If every transit router stalls for a second, all links count as down and frames multiply by 11: `TestKnownIssueLongStallsOfEveryTransitRouterMultiplyFrames`.
+
+## The second attempt
+
+The leads above were partly wrong. Collections do stall the simulator's processes, but most stalls at a router's death came from this change itself:
+[its tolerance delayed the repair](bugs/late-answers-delayed-repair.md), and [its shared lateness probed every link](bugs/late-routers-probed-links-constantly.md). That also ends most of the cost above.
+[Announcements of routes](bugs/route-announcements-burst-after-death.md) and [the audit after a bind](bugs/audit-after-bind-stalls-busy-host.md) were the largest bursts.
+
+Two designs, alternately, for the first 72 s of the region's fire on 32 cores. Each cell is one run: stalls; failed connects; p99 of the gap after a silent transit router's death.
+
+| Scale, seed | The tolerance has no bound (as c4b1371e) | The first probe is bounded, within a budget |
+|---|---|---|
+| 0.3, 550913 | 41; 0; 1,772 ms | 0; 0; 245 ms |
+| 0.33, 550914 | 0; 0; 815 ms | 48; 0; 264 ms |
+| 0.33, 550914, with half as many devices in a process | 64; 0; 1,745 ms | 91; 1,290; 279 ms |
+
+The bound repairs a death in a third of the time or less, and costs more probes in a burst: its stalls were all at the hosting routers' death. I kept it, and then made that burst smaller.
+
+Whole scenarios on 32 cores, with new seeds, and the simulator unchanged. There was no run of an earlier release beside them.
+
+| Scenario, seed | Commit | Verdict | Stalls | Failed connects | CPU-seconds; withheld by the host | Stalls began at |
+|---|---|---|---|---|---|---|
+| Region 0.3, 770101 | c01d5bae | FAIL | 388 | 0 | 8,419; 37 | 60 s |
+| Region 0.35, 770103 | c01d5bae | VOID | 1,714 | 291 | 8,638; 2 | 60 to 63 s, 161 s |
+| Data center 0.2, 770102 | c01d5bae | PASS | 0 | 0 | 6,024; 2 | |
+| Region 0.3, 990101 | ccd972fa | FAIL | 856 | 0 | 8,393; 121 | 45 and 176 s, behind one busy host |
+| Region 0.3, 990102 | ccd972fa | FAIL | 5 | 0 | 7,810; 3 | 160 s |
+| Region 0.3, 990103 | ccd972fa | FAIL | 41 | 0 | 7,834; 9 | 160 s |
+| Data center 0.2, 990201 to 990203 | ccd972fa | PASS, 3 of 3 | 0 | 0 | 6,053 to 6,146; 3 to 25 | |
+
+At c01d5bae the first 72 s passed at 0.33, and failed 419 connects at 0.35. **The region's fire at 0.3 still does not pass.** It no longer collapses, and no connect fails.
+
+The three workloads of one router ran three times each, on eight cores of a shared machine, just before the change of the announcements. All passed twice, and all failed the third time, one after the other:
+one echo of 1.4 s after a transit router's death, 8.3 s beside the flood, and 7.8 s after the burst. A busier machine is a guess, and was not measured.
+
+### What did not help
+
+These ran at 0.12 on 14 cores of a shared machine, which that load saturates. The default gave 943 stalls. One run each.
+
+| Change of the simulator | Stalls |
+|---|---|
+| A quarter of the devices in each process, and two processors | 7,783. The busy hosts and transit routers lost their share of the machine to the many new threads. |
+| Ten processors for each process | 3,379 |
+| `SCHED_BATCH` | 737 |
+
+Huge pages made a cache miss only 12% cheaper (413 and 362 ns). The profiles are flat, and a connect costs 10.7 ms on a half-idle machine against 7 on a full one, so wake-ups and cache misses are most of it.
+
+### Leads
+
+- **The return at 160 s** is now the main source: three controllers and two transit routers take a handshake and a full report from every router at once.
+- A collection that takes 0.2 s on an idle machine takes 1 to 2 s on a full one. By Go's source, each goroutine's first allocation in a cycle owes 64 KiB of marking, so thousands of readers make it nearly a pause. This was not tested.
+- Live heaps are larger than in v0.4.1: devices by 30%, access routers by 45%, and hosting routers by 90%, mostly for the feed's records and the accesses.
+- At a twentieth of the fleet, of 36,000 writes a second about 3,000 are statuses and heartbeats of controllers, 2,700 are devices' keepalives, and up to 2,800 are second copies of opens.
